@@ -1,6 +1,5 @@
-"""A declared task runs its brief declared children in its own process. A program must not be able to tell."""
+"""A task's children, however brief and however many: each runs by itself, on the main thread of another process."""
 
-import functools
 import os
 import random
 import signal
@@ -16,31 +15,18 @@ from upwell.exceptions import TaskCancelledError, WorkerCrashedError
 LITTER = 200
 
 
-@functools.cache
-def ran_in():
-    """The threads of this process that have run `child`."""
-    return set()
-
-
 @upwell.remote(deterministic=True)
 def child(number, instead=None, *arguments):
-    ran_in().add(threading.get_ident())
     return instead(*arguments) if instead else number
 
 
-def runs_here(remote=child.remote):
-    ran_in().clear()
-    assert upwell.get([remote(number) for number in range(LITTER)]) == list(range(LITTER))
-    return threading.get_ident() in ran_in()
-
-
-def never_runs_here(remote):
-    return not any(runs_here(remote) for _ in range(5))
+def read_a_litter():
+    assert upwell.get([child.remote(number) for number in range(LITTER)]) == list(range(LITTER))
 
 
 @upwell.remote(deterministic=True)
 def parent(then):
-    until(runs_here)
+    read_a_litter()
     return then()
 
 
@@ -49,7 +35,7 @@ def in_parent(then):
 
 
 # This comes first, since `engine` stays connected until the module ends.
-def test_a_kept_childs_id_is_good_after_its_machine_dies_and_its_parent_finds_it_again(own_cluster, tmp_path):
+def test_a_childs_id_is_good_after_its_machine_dies_and_its_parent_finds_it_again(own_cluster, tmp_path):
     own_cluster.up(3, 2)
     upwell.init(own_cluster.address)
     victim = own_cluster.other_node()
@@ -57,7 +43,7 @@ def test_a_kept_childs_id_is_good_after_its_machine_dies_and_its_parent_finds_it
     @upwell.remote(deterministic=True, **on_node(victim["id"], soft=True))
     def writer():
         for _ in range(10):
-            runs_here()
+            read_a_litter()
         refs = [child.remote(number) for number in range(LITTER)]
         total = sum(upwell.get(refs))
         later, earlier = refs[7].hex(), refs[3].hex()
@@ -76,7 +62,7 @@ def test_a_kept_childs_id_is_good_after_its_machine_dies_and_its_parent_finds_it
 
 
 @pytest.mark.usefixtures("engine")
-class TestKeptChildren:
+class TestDeclaredChildren:
     def test_their_refs_are_good_wherever_they_go(self):
         def pass_on():
             read, unread = [child.remote(number) for number in range(4)], child.remote(4)
@@ -106,9 +92,9 @@ class TestKeptChildren:
         def surprises():
             with pytest.raises(ZeroDivisionError):
                 upwell.get([child.remote(0, divmod, 1, divisor) for divisor in (2, 1, 0, 1)])
-            until(runs_here)
+            read_a_litter()
             assert upwell.get(child.remote(0, bytes, 1 << 20)) == bytes(1 << 20)
-            until(runs_here)
+            read_a_litter()
             return upwell.get(child.remote(0, lambda: upwell.get(echo.remote(upwell.put(7)))))
 
         assert in_parent(surprises) == 7
@@ -126,11 +112,11 @@ class TestKeptChildren:
         assert len({task_id for task_id, _ in [before, *inner]}) == 4
         assert {name for _, name in inner} == {"child"}
 
-    def test_a_parent_can_be_cancelled_while_it_runs_them(self, tmp_path):
+    def test_a_parent_can_be_cancelled_while_it_reads_them(self, tmp_path):
         def for_ever():
             (tmp_path / "begun").touch()
             while True:
-                runs_here()
+                read_a_litter()
 
         ref = parent.remote(for_ever)
         until((tmp_path / "begun").exists)
@@ -138,11 +124,10 @@ class TestKeptChildren:
         with pytest.raises(TaskCancelledError):
             upwell.get(ref, timeout=PATIENCE_S)
 
-    def test_a_thread_of_the_parent_can_run_them(self):
+    def test_a_thread_of_the_parent_can_read_them(self):
         def read_elsewhere():
             with ThreadPoolExecutor(1) as pool:
-                thread = pool.submit(threading.get_ident).result()
-                return until(lambda: pool.submit(upwell.get, child.remote(1)).result() and thread in ran_in())
+                return pool.submit(upwell.get, child.remote(1)).result()
 
         assert in_parent(read_elsewhere)
 
@@ -154,13 +139,6 @@ class TestKeptChildren:
 
         assert in_parent(draw) == random.Random(1).random()
 
-    @pytest.mark.parametrize(
-        "options",
-        [{"deterministic": False}, {"max_retries": 0}, {"num_cpus": 2}, {"runtime_env": {"env_vars": {"A": "b"}}}],
-    )
-    def test_one_that_asks_for_more_is_not_kept(self, options):
-        assert in_parent(lambda: never_runs_here(child.options(**options).remote))
-
     @pytest.mark.parametrize("draw", [lambda: os.urandom(8).hex(), lambda: str(random.random())])
     def test_one_whose_claim_is_false_is_read_the_same_by_its_parents_re_run(self, tmp_path, draw):
         notes = tmp_path / "read"
@@ -169,9 +147,7 @@ class TestKeptChildren:
         def reader():
             if notes.exists():
                 return [upwell.get(child.remote(0, draw)) for _ in notes.read_text().split()]
-            read = []
-            ran_in().clear()
-            until(lambda: read.append(upwell.get(child.remote(0, draw))) or threading.get_ident() in ran_in())
+            read = [upwell.get(child.remote(0, draw)) for _ in range(LITTER)]
             notes.write_text(" ".join(read))
             crash()
 
@@ -181,10 +157,33 @@ class TestKeptChildren:
         @upwell.remote(deterministic=True, max_retries=1)
         def survivor():
             for _ in range(10):
-                runs_here()
+                read_a_litter()
             with pytest.raises(WorkerCrashedError):
                 upwell.get(child.remote(0, crash))
             # Its one retry is still there to be used.
             return attempt(tmp_path / "own") > 1 or crash()
 
         assert upwell.get(survivor.remote(), timeout=PATIENCE_S)
+
+    def test_none_runs_in_its_parents_process(self):
+        def where():
+            return os.getpid(), upwell.get([child.remote(0, os.getpid) for _ in range(LITTER)])
+
+        own, theirs = in_parent(where)
+        assert own not in theirs
+
+
+@upwell.remote
+def descend(depth, width):
+    """How many tasks its tree has. Each must find its process as it left it."""
+    os.environ["TENANT"] = mine = upwell.get_runtime_context().get_task_id()
+    size = 1 + sum(upwell.get([descend.remote(depth - 1, width) for _ in range(width if depth else 0)]))
+    assert os.environ["TENANT"] == mine
+    assert threading.current_thread() is threading.main_thread()
+    return size
+
+
+@pytest.mark.usefixtures("engine")
+@pytest.mark.parametrize(("depth", "width", "size"), [(40, 1, 41), (8, 2, 511)])
+def test_each_task_of_a_tree_has_a_process_to_itself(depth, width, size):
+    assert upwell.get(descend.remote(depth, width), timeout=4 * PATIENCE_S) == size

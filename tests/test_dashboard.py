@@ -226,18 +226,3 @@ def test_prometheus_scrapes_a_node(tmp_path, home):
         page = fetch(f"{site}/metrics")[1]
     assert "echo" not in page
     subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
-
-
-def test_children_that_never_reach_the_node_are_counted(tmp_path, home):
-    child = echo.options(deterministic=True)
-
-    @upwell.remote(deterministic=True)
-    def parent():
-        return [upwell.get(child.remote(number)) for number in range(200)]
-
-    def kept_after_another_parent():
-        upwell.get(parent.remote())
-        return int(re.search(r'kind="kept_child"} (\d+)', fetch(f"{site}/metrics")[1])[1])
-
-    with lone_node(tmp_path, 1) as (_, site, address), upwell.init(address):
-        until(lambda: kept_after_another_parent() > 200)

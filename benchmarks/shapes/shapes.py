@@ -172,17 +172,14 @@ def nested(bench: Bench, litters: int = 4) -> Figures:
     """Tasks on every node create empty tasks, a thousand at a time."""
     tasks, size = bench.tasks, litters * work.LITTER
     parents = bench.spread(tasks.parent, max(1, bench.cores // 2))
-    shares = []
 
     def play_round(first: int) -> int:
         count = size * len(parents)
         refs = [parent.remote(tasks.key, first + size * index, litters) for index, parent in enumerate(parents)]
-        totals, in_parents = zip(*bench.api.get(refs), strict=True)
-        check(sum(totals), sum(range(first + 1, first + count + 1)))
-        shares.append(sum(in_parents) / count)
+        check(sum(bench.api.get(refs)), sum(range(first + 1, first + count + 1)))
         return count
 
-    return bench.rate(play_round) | {"share_in_parent": round(sum(shares) / len(shares), 3)}
+    return bench.rate(play_round)
 
 
 @shape

@@ -15,9 +15,6 @@ ITEMS_KEPT = 256
 ITEMS_PER_SAMPLE = 32
 ADDS_PER_SAMPLE = 10
 
-# How many times this process has run `counted_successor`. No result that is checked depends on it.
-_runs_here = 0
-
 
 class Remotes:
     """The tasks, as the engine's remote functions. Each that makes tasks takes `key`, to find these in its worker."""
@@ -26,7 +23,7 @@ class Remotes:
         engine = Engine(engine_name, declared)
         task = functools.partial(engine.task, deterministic=True)
         self.key, self.get = (engine_name, declared), engine.api.get
-        self.successor, self.counted_successor = task(successor), task(counted_successor)
+        self.successor = task(successor)
         self.ends, self.busy = task(ends), task(busy)
         self.fibonacci, self.comb = task(fibonacci), task(comb)
         self.parent, self.caller = task(parent, num_cpus=0), engine.task(caller, num_cpus=0)
@@ -39,12 +36,6 @@ remotes = functools.cache(Remotes)
 
 
 def successor(number: int) -> int:
-    return number + 1
-
-
-def counted_successor(number: int) -> int:
-    global _runs_here
-    _runs_here += 1
     return number + 1
 
 
@@ -68,13 +59,12 @@ def comb(key: tuple, depth: int) -> int:
     return depth and sum(tasks.get([tasks.successor.remote(0), tasks.comb.remote(key, depth - 1)]))
 
 
-def parent(key: tuple, first: int, litters: int) -> tuple[int, int]:
-    """The sum of its children's results, and how many of them ran in its own process."""
-    tasks, before, total = remotes(*key), _runs_here, 0
-    child = tasks.counted_successor
+def parent(key: tuple, first: int, litters: int) -> int:
+    """The sum of its children's results."""
+    tasks, total = remotes(*key), 0
     for start in range(first, first + litters * LITTER, LITTER):
-        total += sum(tasks.get([child.remote(number) for number in range(start, start + LITTER)]))
-    return total, _runs_here - before
+        total += sum(tasks.get([tasks.successor.remote(number) for number in range(start, start + LITTER)]))
+    return total
 
 
 def caller(key: tuple, counter, calls: int) -> list[int]:

@@ -61,10 +61,8 @@ def _forecast(size: Size) -> Iterator[Run]:
 def _nothing_sees_every_task(size: Size) -> Iterator[Run]:
     for nodes in size.nodes:
         # Long enough for every actor to take a checkpoint, and every log a snapshot.
-        yield Run("steady", nodes, f"steady --nodes {nodes} --seconds 2.5 --keep-none")
-        yield Run(
-            "steady-top-down", nodes, f"steady --nodes {nodes} --seconds 1 --share-memory --keep-none", "top-down"
-        )
+        yield Run("steady", nodes, f"steady --nodes {nodes} --seconds 2.5")
+        yield Run("steady-top-down", nodes, f"steady --nodes {nodes} --seconds 1 --share-memory", "top-down")
         # Brief tasks would never fill 64 cores, and so would never meet a global scheduler.
         yield Run("skewed", nodes, f"steady --nodes {nodes} --seconds 0.5 --share-memory --skewed --task-us 20000")
         yield Run("undeclared", nodes, f"steady --nodes {nodes} --seconds 0.5 --share-memory --undeclared")
@@ -73,13 +71,12 @@ def _nothing_sees_every_task(size: Size) -> Iterator[Run]:
             yield Run(scenario, nodes, f"{scenario} --nodes {nodes} --share-memory")
             yield Run(f"{scenario}-no-trees", nodes, f"{scenario} --nodes {nodes} --share-memory", "no-trees")
     for rate in RATES:
-        only_tasks = f"--actors 0 --rate {rate} --keep-none"
+        only_tasks = f"--actors 0 --rate {rate}"
         yield Run("rate", rate, f"steady --nodes {size.nodes[1]} --seconds 1 --share-memory {only_tasks}")
 
 
 def _machines_die_together(size: Size) -> Iterator[Run]:
     disaster = f"disaster --nodes {size.nodes[-1]} --deaths {size.deaths} --rack-size {size.deaths} --share-memory"
-    disaster += " --keep-none"
     for victims in VICTIMS:
         yield Run("disaster", victims, f"{disaster} --victims {victims}")
     yield Run("disaster-unrationed", "random", f"{disaster} --victims random", "unrationed")

@@ -51,7 +51,6 @@ LOAD: Rows = {
 FORECAST: Rows = {
     "Steps checked a second": lambda it: rate(it["load"], "steps"),
     "Tasks checked a second, rewards included": lambda it: rate(it["load"], "tasks"),
-    "Of those, kept by their parents, %": lambda it: 100 * count(it["load"], "tasks_kept") / count(it["load"], "tasks"),
     "Useful cores of a machine": lambda it: rate(it["load"], "useful_us") / 1e6 / it["load"]["nodes"],
     **{
         f"{kind.title()} overhead p50, p99, p99.9, ms": lambda it, kind=kind: ", ".join(

@@ -41,7 +41,6 @@ def _figures(history: History) -> dict[str, Counter]:
         "Restored from images": Counter(
             op.asked["program"] for op in history.ops if op.outcome == "ok" and op.answer.get("was_restored")
         ),
-        "Children that ran inside their parents": Counter(kept=sum(note["kept"] for note in history.noted("litter"))),
         "Sightings of values shown unsaved": Counter(note["by"] for note in history.noted("saw")),
         "Reads by programs that run ahead": Counter(_reads_ahead(history)),
         "Restored with calls behind them": Counter(note["kind"] for note in history.noted("restored") if note["calls"]),

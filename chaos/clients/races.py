@@ -146,7 +146,7 @@ def swarm(name, size, folder, count, pause_s):
     for _ in range(2):
         values = upwell.get(refs)
         wrong = [value for index, value in enumerate(values) if value.split()[0] != str(index)]
-        diary(folder).note("litter", kept=0, wrong=wrong)
+        diary(folder).note("litter", wrong=wrong)
         sight(folder, name, digest(*values), "swarm", cohort=cohort())
         time.sleep(pause_s)
     sample = {f"{name}/{index}": (values[index], refs[index]) for index in range(0, count, count // 5)}

@@ -4,13 +4,10 @@ Whoever sees such a value writes down a *sighting*: any attempt of a task, anoth
 reader of an ID. All sightings of one name must agree, but those that name a cohort need agree only within it.
 """
 
-import collections
 import contextlib
-import functools
 import os
 import random
 import signal
-import threading
 import time
 from pathlib import Path
 
@@ -26,15 +23,9 @@ declared = upwell.remote(max_retries=-1, deterministic=True)
 ONLOOKER = "onlooker"
 LITTER = 24
 LARGE_BYTES = 100_000
-# What a child may do besides returning its name's digest. Most do nothing, or the engine would stop keeping them.
+# What a child may do besides returning its name's digest.
 TWISTS = {None: 60, "raises": 2, "large": 2, "holds": 2, "submits": 2, "blocks": 2, "lies": 2, "crashes": 0.3}
 ESCAPES = ["id", "id", "task", "task-by-ref", "put", "actor", "result"]
-
-
-@functools.cache
-def children_run() -> collections.Counter[int]:
-    """By each thread of this process."""
-    return collections.Counter()
 
 
 def look(ref):
@@ -114,7 +105,6 @@ def look_at_returned(folder: Path, value: dict) -> None:
 
 @declared
 def child(name, twist=None):
-    children_run()[threading.get_ident()] += 1
     if twist is None:
         return digest(name)
     if twist == "raises":
@@ -134,24 +124,20 @@ def child(name, twist=None):
 
 @declared
 def brood(name, size, folder, litters):
-    """Makes litters of brief children, which the engine may run inside it and never log. One of each litter escapes."""
+    """Makes litters of brief children, whose results it may be shown unsaved. One of each litter escapes."""
     dice, escapes = random.Random(name), Escapes(folder)
-    # Once it has called an actor, every child that it reads is logged.
     ways = ESCAPES if dice.random() < 0.3 else [how for how in ESCAPES if how != "actor"]
     for litter in range(litters):
         (twist,) = dice.choices(list(TWISTS), list(TWISTS.values()))
         star, names = dice.randrange(LITTER), [f"{name}/{litter}/{index}" for index in range(LITTER)]
         send = child.options(max_retries=1).remote if twist == "crashes" else child.remote
-        children_run().pop(threading.get_ident(), None)
         refs = [send(each, twist) if each == names[star] else child.remote(each) for each in names]
         values = list(map(look, refs))
         wrong = [
             each for each, value in zip(names, values, strict=True) if each != names[star] and value != digest(each)
         ]
-        kept = children_run()[threading.get_ident()]
-        diary(folder).note("litter", kept=kept, wrong=wrong)
-        if kept:
-            take_cue(folder)
+        diary(folder).note("litter", wrong=wrong)
+        take_cue(folder)
         # A lie may change for as long as nothing outside this attempt knows of the child, so only its ref may escape.
         how = dice.choice(ways if twist is None else ["id", "result"])
         if twist != "lies":

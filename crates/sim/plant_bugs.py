@@ -139,23 +139,7 @@ BUGS = {
     "drop-the-barrier": ("store/src/tables/submissions.rs", ".chain(barrier));", ".chain(barrier.filter(|_| false)));"),
     "free-a-gone-drivers-refs": ("store/src/tables/leases.rs", "lease.driver && !id.is_actor()", "false"),
     "never-end-a-segment": ("store/src/copies/disk/wal.rs", "size >= self.limits.segment_bytes", "false"),
-    "name-a-child-that-is-still-kept": (
-        "scheduler/src/nursery/mod.rs",
-        "op.for_each_named(|object| self.reveal(object.task, &mut news));",
-        "",
-    ),
-    "hide-a-read-from-an-exclusive-session": (
-        "scheduler/src/nursery/mod.rs",
-        " && !self.parents[&reader].has_called",
-        "",
-    ),
     "preview-an-unsaved-result": ("node/src/shard/sessions/reads.rs", "at <= lsn || ledger.is_saved(at)", "true"),
-    "forget-revealed-children": (
-        "store/src/tables/job.rs",
-        "_ = self.children.insert(position, event(Branch::MAIN))",
-        "drop(position)",
-    ),
-    "run-a-begun-child-again": ("node/src/shard/mod.rs", "if executor.adopted.remove(&job) =>", "if false =>"),
     "let-others-past-a-channel": (
         "store/src/tables/exclusive/mod.rs",
         "session.phase != Phase::Preemptible &&",

@@ -16,10 +16,10 @@ stream with tag 0, no buffers and no refs.
 """
 
 import asyncio
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import Future
 from types import FrameType
-from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, overload, type_check_only
+from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, overload
 
 from typing_extensions import Buffer
 
@@ -294,14 +294,6 @@ class Run:
         The name claim of a named constructor comes after them.
         """
 
-@type_check_only
-class Children(Iterator[Run]):
-    """The kept children that a `get` asks for. Each becomes the thread's step as it is yielded."""
-
-    def __next__(self) -> Run: ...
-    def go_on(self, run: Run, result: bytes) -> Incoming | None:
-        """If the next child is like this one, finishes this, has `run` stand for that, and returns its arguments."""
-
 @final
 class Restore:
     """An order to become an actor from its checkpoint. It is not a step, and is not answered."""
@@ -532,9 +524,6 @@ class Performer:
         """The listener is called on a thread of its own."""
 
     def is_cancelled(self, step: bytes | None = None) -> bool: ...
-    def interrupt(self, task: bytes, main_thread: int, signal: int) -> None:
-        """Raises `KeyboardInterrupt` in the task's thread or, if that is the main thread, signals it."""
-
     def act_for(self, step: bytes | None) -> None: ...
     def begin_background(self, driver: str) -> bytes:
         """Returns what an actor's thread is to `act_for` outside its steps. That has a history of what it made."""
@@ -586,20 +575,8 @@ class Session:
         """Connects, and from then on reconnects as needed. `ConnectionError` if nothing answers within seconds."""
 
     @staticmethod
-    def worker(socket: str, need_thread: Callable[[], None], run_children: Callable[[Children], None]) -> Session:
-        """Connects to the node's Unix socket.
-
-        `need_thread` is called, with no lock held, by a blocked thread that has read a *task* for which no thread is
-        waiting in `next_order`. It starts one. An actor's orders just queue.
-
-        `run_children` is called by a `get` that asks for kept children. It must finish each before it takes the next.
-        """
-
-    def note_entropy(self) -> None:
-        """This thread's task has drawn something that is not recorded. If it was kept, its result is logged."""
-
-    def keep_children_apart(self) -> None:
-        """From now on no child of this thread's task runs in this process."""
+    def worker(socket: str) -> Session:
+        """Connects to the node's Unix socket."""
 
     @property
     def node_id(self) -> str:
@@ -670,8 +647,8 @@ class Session:
         while no other thread has for some milliseconds.
         """
 
-    def next_order(self, timeout_s: float | None) -> Run | Restore | Checkpoint | PastTurns | Farewell | None:
-        """None if the time runs out. `SessionLost` once the node has hung up.
+    def next_order(self) -> Run | Restore | Checkpoint | PastTurns | Farewell:
+        """One thread takes all the orders. `SessionLost` once the node has hung up.
 
         A thread that waits here leaves the socket to threads that have steps, so that their gets need no hand-off.
         """

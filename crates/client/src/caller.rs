@@ -2,7 +2,7 @@
 
 use upwell_protocol::session::Op;
 use upwell_protocol::{Cancel, ObjectId, TaskId};
-use upwell_session::{self as session, Answer, Question, Ticket, Urgency};
+use upwell_session::{self as session, Answer, Question, ReadError, Ticket, Urgency};
 
 use crate::threads::waiters::Want;
 use crate::{Error, Host, Outcome, Session};
@@ -51,7 +51,7 @@ impl Caller<'_> {
         let open = |answer| match answer {
             Answer::Values(mut deliveries) if deliveries.len() == 1 => self.0.open(deliveries.remove(0)),
             Answer::Stuck(reason) => Err(Error::Stuck(reason)),
-            _ => Err(Error::Cancelled),
+            _ => Err(ReadError::Breach("gave a get the wrong answer").into()),
         };
         Ok(answers.into_iter().map(|(ticket, answer)| (ticket, open(answer))).collect())
     }

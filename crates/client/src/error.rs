@@ -31,8 +31,6 @@ pub enum Error {
     Stuck(String),
     #[error(transparent)]
     Refused(Failure),
-    #[error("the task was cancelled")]
-    Cancelled,
     #[error("this thread is not running a step")]
     NoStep,
     #[error("a value is not laid out as this version of Upwell lays them out")]
@@ -47,7 +45,6 @@ pub enum Error {
 impl From<ReadError> for Error {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::Cancelled => Error::Cancelled,
             ReadError::Stuck(reason) => Error::Stuck(reason),
             ReadError::Breach(what) => breach(what).into(),
         }

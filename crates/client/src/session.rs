@@ -34,7 +34,7 @@ use crate::transport::dial;
 use crate::transport::dial::Dialled;
 use crate::values::lease::Lease;
 use crate::values::payload::ARGS_ELSEWHERE;
-use crate::{Children, Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
+use crate::{Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
 
 /// Long enough for a whole cluster to be restarted.
 pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -116,10 +116,6 @@ impl Session {
         }
         require(recipe.returns <= MAX_RETURNS, Invalid::ResultCount(recipe.returns as usize))?;
         let is_large = args.size_bytes() > INLINE_LIMIT_BYTES;
-        let may_be_kept = recipe.is_declared_task() && needs.is_empty() && args.refs.is_empty() && !is_large;
-        if may_be_kept && let Some(kept) = Children(self).keep(recipe, args)? {
-            return Ok(vec![kept]);
-        }
         let digest = self.author.digest(host, args);
         let is_set_aside = self.pace(host, if is_large { ARGS_ELSEWHERE.len() } else { args.size_bytes() })?;
         let purpose = is_large.then_some(Purpose::Argument).or(is_set_aside.then_some(Purpose::Backlog));
@@ -133,7 +129,7 @@ impl Session {
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, program| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };
             spec.needs.extend(elsewhere.as_ref().map(Ref::id));
-            Op::Submit { spec: Arc::new(spec), digest, site, child: None }
+            Op::Submit { spec: Arc::new(spec), digest, site }
         })?;
         let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
         self.author.settle(host, made)?;

@@ -3,7 +3,6 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use upwell_link::{Spinner, cores};
@@ -22,7 +21,6 @@ use crate::transport::channel::Channels;
 use crate::transport::connection::{Connection, Heard, Welcome, breach};
 use crate::transport::memory::Memory;
 use crate::values::lease::Lease;
-use crate::worker::children;
 use crate::worker::pool::Pool;
 
 /// The submissions of a burst share writes, within these two limits.
@@ -80,7 +78,7 @@ impl State {
     pub fn new(role: Role, connection: Connection, lease: Arc<Lease>, alarm: Arc<Alarm>, bell: Bell) -> Self {
         let Welcome { caller, node, saves, .. } = connection.welcome;
         let mut state = State {
-            session: Machine::new(caller, role, saves, children::digest_of),
+            session: Machine::new(caller, role, saves),
             node,
             connection: Some(connection),
             forsaken: None,
@@ -256,7 +254,7 @@ impl State {
             return self.disconnect(&error.to_string());
         }
         let senders = self.waiters.iter().filter(|waiter| matches!(waiter.want, Want::Room | Want::Written));
-        senders.filter(|it| self.is_met(it.want, it.thread.id())).for_each(|waiter| self.waiters.wake(waiter));
+        senders.filter(|it| self.is_met(it.want)).for_each(|waiter| self.waiters.wake(waiter));
     }
 
     /// Reads what the socket has, and wakes the threads that it is for.
@@ -296,13 +294,13 @@ impl State {
         }
     }
 
-    pub fn is_met(&self, want: Want, thread: ThreadId) -> bool {
+    pub fn is_met(&self, want: Want) -> bool {
         match want {
             Want::Heard(want) => self.session.is_met(want),
             Want::Allocation(blob) => self.allocations.get(&blob) != Some(&Allocation::Asked),
             Want::Room => self.has_room(),
             Want::Written => !self.connection.as_ref().is_some_and(Connection::has_unwritten),
-            Want::Order => self.session.is_met(session::Want::Order) && self.pool.serves(thread),
+            Want::Order => self.session.is_met(session::Want::Order),
             Want::Notice => self.session.is_met(session::Want::Notice),
             Want::Nothing => false,
         }
@@ -316,16 +314,10 @@ impl State {
         self.connection.as_ref().map_or(0, |connection| connection.outbox.size_bytes())
     }
 
-    /// A task has come while all the threads that could take it are blocked.
-    pub fn needs_thread(&self) -> bool {
-        self.pool.needs_thread(self.session.work())
-    }
-
-    /// Idle threads leave the socket to busy ones, whose answers then need no hand-off. No task comes to a worker
-    /// while one of its steps is running, and a step that blocks reads for itself.
-    pub fn may_lead(&self, want: Want, thread: ThreadId) -> bool {
+    /// An idle thread leaves the socket to busy ones, whose answers then need no hand-off.
+    pub fn may_lead(&self, want: Want) -> bool {
         match want {
-            Want::Order => self.session.work().is_idle() && self.pool.serves(thread),
+            Want::Order => self.session.work().is_idle(),
             Want::Notice => false,
             _ => true,
         }
@@ -334,20 +326,14 @@ impl State {
     /// Finds the socket a reader, if it has none and anyone is waiting.
     pub fn hand_over(&self) {
         if !self.waiters.has_leader()
-            && let Some(heir) = self.waiters.iter().find(|waiter| self.may_lead(waiter.want, waiter.thread.id()))
+            && let Some(heir) = self.waiters.iter().find(|waiter| self.may_lead(waiter.want))
         {
             self.waiters.wake(heir);
         }
     }
 
     pub fn wake_satisfied(&self) {
-        // A leader that wants an order is awake already, and takes the first.
-        let mut orders = usize::from(self.waiters.leader_wants(Want::Order))..self.session.work().queued();
-        for waiter in self.waiters.iter().filter(|waiter| self.is_met(waiter.want, waiter.thread.id())) {
-            if waiter.want != Want::Order || orders.next().is_some() {
-                self.waiters.wake(waiter);
-            }
-        }
+        self.waiters.iter().filter(|waiter| self.is_met(waiter.want)).for_each(|waiter| self.waiters.wake(waiter));
     }
 
     pub fn disconnect(&mut self, reason: &str) {

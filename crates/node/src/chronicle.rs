@@ -150,7 +150,6 @@ impl Chronicle {
             Remark::Raised { function, cause, traceback } => self.note_error(now, function, cause, &traceback),
             Remark::Name(name) => self.programs.note_name(now, from, &name),
             Remark::Tally(tally) => {
-                self.totals.kept = self.totals.kept.wrapping_add(tally.kept);
                 self.totals.overhead.add(&tally.direct_overhead);
             }
         }

@@ -69,8 +69,6 @@ pub enum Op {
         spec: Arc<Spec>,
         digest: Digest,
         site: Option<CallSite>,
-        /// Present if this and `within` are both declared tasks.
-        child: Option<Child>,
     },
     /// As [`Op::Submit`], for a call that is about to go down the task's [direct channel](crate::exclusive). Confirming it
     /// hurries no save.
@@ -322,24 +320,6 @@ impl Capture {
     }
 }
 
-/// A declared task's declared child. Its worker may have kept it for a while,
-/// and may never submit some of its siblings.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Child {
-    /// How many such children its parent made before it.
-    pub place: u64,
-    pub stage: Stage,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stage {
-    Waiting,
-    /// The same, and a [`Reply::Brief`] would be welcome.
-    Asking,
-    /// The worker has started it already, and will finish it like any other step.
-    Begun,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Finish {
     /// One for each of the spec's `returns`, but none for a constructor. Left empty if [`Run::finished`].
@@ -422,17 +402,9 @@ pub enum Reply {
     /// Goes ahead of the answer to [`Op::AwaitRoom`] if the backlog is long. Until it asks again, the caller makes blobs
     /// of its arguments, which can spill to disk.
     Crowded,
-    /// Tasks of this code take so little time that their parents may keep them. The value is inline.
-    Brief {
-        code: ObjectId,
-        value: Value,
-        takes: Duration,
-        /// How much work the worker may keep waiting.
-        allowance: Duration,
-    },
 
-    /// A task may arrive while this worker's other tasks are blocked, and then needs a thread of its own. An actor's
-    /// orders (`Run`, `Restore`, `Checkpoint`) are carried out one at a time, in the order sent.
+    /// A worker has one task at a time. An actor's orders (`Run`, `Restore`, `Checkpoint`) are carried out one at a time,
+    /// in the order sent.
     Run(Run),
     /// Precedes the [`Reply::Run`] of an undeclared step that has run before, as often as its inputs take.
     Replay {
@@ -523,17 +495,11 @@ impl Run {
     pub fn is_announced(&self) -> bool {
         !self.unhurried || self.spec.callee().is_none()
     }
-}
-
-impl Run {
-    /// The first run of a task that follows from its parent's lineage.
-    pub fn implied(spec: Arc<Spec>, values: Vec<Value>) -> Self {
-        Run { spec, values, replaying: false, finished: false, implied: true, gpus: Vec::new(), unhurried: false }
-    }
 
     /// A call that came by a direct channel. Its place in the order is not saved, so what it submits is not implied.
     pub fn direct(spec: Arc<Spec>) -> Self {
-        Run { implied: false, ..Run::implied(spec, Vec::new()) }
+        let (values, gpus) = Default::default();
+        Run { spec, values, replaying: false, finished: false, implied: false, gpus, unhurried: false }
     }
 }
 

@@ -35,18 +35,11 @@ pub fn require(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
 impl Request {
     pub fn validate(&self, caller: CallerId, is_driver: bool) -> Result<(), Invalid> {
         // A worker's other requests are about a step or an actor, and are ignored unless the session has that.
-        let is_a_workers = matches!(
-            self.op,
-            Op::Retire | Op::Outdated | Op::Saw(_) | Op::Direct { .. } | Op::Submit { child: Some(_), .. }
-        );
+        let is_a_workers = matches!(self.op, Op::Retire | Op::Outdated | Op::Saw(_) | Op::Direct { .. });
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
         let own = |id: TaskId| require(id.caller == caller && id.position < u64::MAX, Invalid::ForeignId(id));
         match &self.op {
-            Op::Submit { spec, child, .. } => {
-                let is_task = matches!(spec.kind, Kind::Task(_));
-                require(child.is_none() || is_task, Invalid::Other("only a task can be a kept child"))?;
-                own(spec.id).and_then(|()| spec.validate())?
-            }
+            Op::Submit { spec, .. } => own(spec.id).and_then(|()| spec.validate())?,
             Op::Direct { spec, .. } => {
                 require(spec.callee().is_some(), Invalid::Other("only a call goes by a direct channel"))?;
                 own(spec.id).and_then(|()| spec.validate())?

@@ -2,7 +2,7 @@
 
 use std::{hint::black_box, mem, ptr};
 
-use pyo3::exceptions::{PyConnectionError, PyKeyboardInterrupt, PyRuntimeError, PyValueError};
+use pyo3::exceptions::{PyConnectionError, PyRuntimeError, PyValueError};
 use pyo3::ffi::{PyObject, PyObject_Call};
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{ffi, intern, prelude::*};
@@ -26,12 +26,11 @@ pyo3::import_exception!(upwell.exceptions, OutOfDiskError);
 
 pub struct Interpreter<'a> {
     pub py: Python<'a>,
-    pub need_thread: Option<&'a Py<PyAny>>,
 }
 
 impl<'a> Interpreter<'a> {
     pub fn new(py: Python<'a>) -> Self {
-        Interpreter { py, need_thread: None }
+        Interpreter { py }
     }
 }
 
@@ -54,11 +53,6 @@ impl Host for Interpreter<'_> {
 
     fn check_interrupt(&self) -> Result<(), Error> {
         self.py.check_signals().map_err(|raised| Error::Interrupted(raised.into()))
-    }
-
-    fn start_thread(&self) -> Result<(), Error> {
-        let started = self.need_thread.map(|need_thread| need_thread.call0(self.py)).transpose();
-        started.map(drop).map_err(|raised| Error::Interrupted(raised.into()))
     }
 }
 
@@ -126,7 +120,6 @@ impl<T> OrRaise<T> for Result<T, Error> {
                 }
                 Error::Stuck(_) => ShardQuarantinedError::new_err(message),
                 Error::Refused(_) => OutOfDiskError::new_err(message),
-                Error::Cancelled => PyKeyboardInterrupt::new_err(()),
                 Error::NoStep | Error::BadPayload => PyRuntimeError::new_err(message),
                 Error::System(error) => error.into(),
             }

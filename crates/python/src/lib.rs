@@ -3,7 +3,6 @@
 mod batch;
 mod caller;
 mod capturer;
-mod children;
 mod host;
 mod images;
 mod inputs;

@@ -1,14 +1,14 @@
 //! What a worker is told to do.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::types::{PyBytes, PyString};
 use pyo3::{IntoPyObjectExt, intern, prelude::*};
 use upwell_client::{Delivery, Inputs, Order, Session};
-use upwell_protocol::{Kind, Spec, TaskId, session};
+use upwell_protocol::{Kind, Spec, session};
 
 use crate::text::{Amounts, amounts_of};
 use crate::{host::OrRaise, payload, refs::id_bytes};
@@ -17,9 +17,9 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
     match order {
         Order::Run(mut run, values) => {
             let Inputs { code, args, values } = Inputs::sort(Arc::make_mut(&mut run.spec), values).or_raise()?;
-            let (position, unopened) = (run.spec.id.position.into(), Mutex::new(Some((args, values))));
+            let unopened = Mutex::new(Some((args, values)));
             let (finished, replaying) = (run.finished.into(), run.replaying.into());
-            Run { client: client.clone(), run, position, finished, replaying, code, unopened }.into_bound_py_any(py)
+            Run { client: client.clone(), run, finished, replaying, code, unopened }.into_bound_py_any(py)
         }
         Order::Restore { spec, checkpoint, gpus, has_fallback } => {
             let unopened = Mutex::new(Some(checkpoint));
@@ -39,8 +39,6 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
 pub struct Run {
     client: Arc<Session>,
     run: session::Run,
-    /// That of its ID. It moves on when one order serves for several kept children in turn.
-    pub position: AtomicU64,
     /// These change when the step goes on in a restored process.
     finished: AtomicBool,
     replaying: AtomicBool,
@@ -71,7 +69,7 @@ impl Run {
 
     #[getter]
     fn id<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
-        id_bytes(py, TaskId { position: self.position.load(Relaxed), ..self.run.spec.id }.result(0))
+        id_bytes(py, self.run.spec.id.result(0))
     }
 
     #[getter]

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, thread};
 
+use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use pyo3::{ffi, prelude::*};
 use upwell_client as client;
 use upwell_protocol::{Digest, ObjectId, TaskId, watch::Remark};
 
@@ -49,19 +49,6 @@ impl Performer {
     #[pyo3(signature = (step=None))]
     fn is_cancelled(&self, step: Option<StepId>) -> PyResult<bool> {
         self.client().is_cancelled(step.map(task_of)).or_raise()
-    }
-
-    /// The interpreter's lock is held throughout, so the thread cannot go on to another task meanwhile.
-    fn interrupt(&self, task: StepId, main_thread: libc::pthread_t, signal: libc::c_int) -> PyResult<()> {
-        let Some(thread) = self.client().thread_of(task_of(task)).or_raise()? else { return Ok(()) };
-        if thread == main_thread {
-            // SAFETY: a worker's main thread lives as long as its process.
-            unsafe { libc::pthread_kill(thread, signal) };
-        } else if !self.client().interrupt_reads(task_of(task)).or_raise()? {
-            // SAFETY: the interpreter's lock is held, and the exception's class is static.
-            unsafe { ffi::PyThreadState_SetAsyncExc(thread as _, ffi::PyExc_KeyboardInterrupt) };
-        }
-        Ok(())
     }
 
     fn act_for(&self, step: Option<StepId>) {

@@ -99,7 +99,7 @@ impl Spooler {
             ending.report(&session.host(py), status);
         }
         // The node ends the actor once it has the result. To leave before would be a crash.
-        while ending.worker.next_order(&Plain, None).is_ok() {}
+        while ending.worker.next_order(&Plain).is_ok() {}
         // SAFETY: it has no preconditions.
         unsafe { libc::_exit(0) }
     }

@@ -15,7 +15,7 @@ use crate::host::{Interpreter, OrRaise};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{children, inputs, order, recipe::Recipe, title};
+use crate::{inputs, order, recipe::Recipe, title};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -31,21 +31,18 @@ pub fn current(py: Python) -> PyResult<Py<Session>> {
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Session {
     pub client: Arc<client::Session>,
-    need_thread: Option<Py<PyAny>>,
-    run_children: Option<Py<PyAny>>,
 }
 
 impl Session {
-    fn install(py: Python, client: client::Session, callbacks: Option<(Py<PyAny>, Py<PyAny>)>) -> PyResult<Py<Self>> {
-        let (need_thread, run_children) = callbacks.unzip();
-        let session = Py::new(py, Session { client: Arc::new(client), need_thread, run_children })?;
+    fn install(py: Python, client: client::Session) -> PyResult<Py<Self>> {
+        let session = Py::new(py, Session { client: Arc::new(client) })?;
         // Dropped only once the lock is free, since dropping it can run any code.
         let _earlier = CURRENT.lock().replace(session.clone_ref(py));
         Ok(session)
     }
 
     pub fn host<'a>(&'a self, py: Python<'a>) -> Interpreter<'a> {
-        Interpreter { py, need_thread: self.need_thread.as_ref() }
+        Interpreter::new(py)
     }
 
     /// The engine's answer, or its failure.
@@ -74,13 +71,13 @@ impl Session {
         let seconds = env::var(RECONNECT_VARIABLE).ok().map(|text| text.parse()).transpose();
         let seconds = seconds.map_err(|_| PyValueError::new_err(format!("{RECONNECT_VARIABLE} must be a number")))?;
         let timeout = timeout_from(seconds).unwrap_or(RECONNECT_TIMEOUT);
-        Self::install(py, client::Session::driver(&Interpreter::new(py), &address, timeout).or_raise()?, None)
+        Self::install(py, client::Session::driver(&Interpreter::new(py), &address, timeout).or_raise()?)
     }
 
     #[staticmethod]
-    fn worker(py: Python, socket: &str, need_thread: Py<PyAny>, run_children: Py<PyAny>) -> PyResult<Py<Self>> {
+    fn worker(py: Python, socket: &str) -> PyResult<Py<Self>> {
         let client = py.detach(|| Worker::connect(socket)).or_raise()?;
-        let session = Self::install(py, client, Some((need_thread, run_children)))?;
+        let session = Self::install(py, client)?;
         inputs::record_for(&session.get().client);
         title::begin();
         Ok(session)
@@ -149,9 +146,6 @@ impl Session {
 
     fn get<'py>(&self, refs: &Bound<'py, PyList>, timeout_s: Option<f64>) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
         let (py, refs) = (refs.py(), Refs::new(&self.client, refs.iter().map(Ok))?);
-        if let Some(run_children) = self.run_children.as_ref().filter(|_| timeout_s.is_none()) {
-            children::run(run_children.bind(py), &self.client, &refs.ids)?;
-        }
         let outcomes = self.client.get(&self.host(py), &refs.ids, timeout_from(timeout_s)).or_raise()?;
         self.client.let_warnings_pass(&self.host(py));
         inputs::reclaim_generators(py)?;
@@ -160,9 +154,6 @@ impl Session {
 
     fn get_one<'py>(&self, py: Python<'py>, object: &ObjectRef) -> PyResult<Bound<'py, PyAny>> {
         let id = self.client.id_of(&object.0).or_raise()?;
-        if let Some(run_children) = &self.run_children {
-            children::run(run_children.bind(py), &self.client, &[id])?;
-        }
         let outcome = self.client.get_one(&self.host(py), id).or_raise()?;
         self.client.let_warnings_pass(&self.host(py));
         inputs::reclaim_generators(py)?;
@@ -221,17 +212,13 @@ impl Session {
         }
     }
 
-    fn next_order<'py>(&self, py: Python<'py>, timeout_s: Option<f64>) -> PyResult<Option<Bound<'py, PyAny>>> {
+    fn next_order<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         title::follow(None);
-        let (worker, host) = (Worker(&self.client), self.host(py));
-        let order = match timeout_from(timeout_s) {
-            // SAFETY: the interpreter's lock is held.
-            None => worker.await_order(&host, || _ = unsafe { pyo3::ffi::PyGC_Collect() }),
-            timeout => worker.next_order(&host, timeout),
-        };
-        let order = order.or_raise()?;
-        title::follow(order.as_ref());
-        order.map(|order| order::to_python(py, &self.client, order)).transpose()
+        // SAFETY: the interpreter's lock is held.
+        let collect = || _ = unsafe { pyo3::ffi::PyGC_Collect() };
+        let order = Worker(&self.client).await_order(&self.host(py), collect).or_raise()?;
+        title::follow(Some(&order));
+        order::to_python(py, &self.client, order)
     }
 
     fn finish(
@@ -252,14 +239,6 @@ impl Session {
         let [checkpoint, digest_of] = [&checkpoint, &digest_of].map(|source| source.as_ref().map(Source::outgoing));
         let host = self.host(results.py());
         Worker(&self.client).finish(&host, &outgoing, checkpoint.as_ref(), digest_of.as_ref()).or_raise()
-    }
-
-    fn note_entropy(&self) -> PyResult<()> {
-        client::Children(&self.client).note_entropy().or_raise()
-    }
-
-    fn keep_children_apart(&self) -> PyResult<()> {
-        client::Children(&self.client).keep_apart().or_raise()
     }
 
     fn checkpoint(&self, py: Python, state: Option<&Bound<PyAny>>) -> PyResult<()> {

@@ -42,9 +42,8 @@ pub enum Count {
     Credit,
     /// Tasks, actors and calls that its clients made.
     Submissions,
-    /// Tasks that it gave its workers, and those that ran in their parents' processes instead.
+    /// Tasks that it gave its workers.
     TasksRun,
-    TasksKept,
     /// Finished calls that its actors ran again, to rebuild their state.
     CallsReplayed,
     /// Steps and tasks whose answers were checked here for the first time, and their nominal length.

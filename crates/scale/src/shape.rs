@@ -82,9 +82,6 @@ pub struct Work {
     /// Nothing but the links of chains is declared deterministic.
     #[arg(long)]
     pub undeclared: bool,
-    /// Declared tasks keep no children to themselves, so that every task costs its node in full.
-    #[arg(long)]
-    pub keep_none: bool,
 }
 
 impl Shape {

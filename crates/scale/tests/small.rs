@@ -7,12 +7,7 @@ use upwell_scale::scenarios::{ActorStart, Disaster, HotThings, Membership, OldAc
 /// A tenth of the full load, on machines to match.
 const LIGHT: &str = "scenario --cores 6 --actors 2 --rate 76 --threads 1";
 
-/// Every task reaches its node.
 fn scenario<S: Parser>(options: &str) -> S {
-    with_kept_children(&format!("--keep-none {options}"))
-}
-
-fn with_kept_children<S: Parser>(options: &str) -> S {
     let words = LIGHT.split_whitespace().chain(options.split_whitespace());
     S::from_arg_matches(&S::command().args_override_self(true).get_matches_from(words)).unwrap()
 }
@@ -39,14 +34,6 @@ fn a_node_pays_no_more_among_many_than_among_few() {
     assert!(many.heap_bytes.unwrap().median <= 1.5 * few.heap_bytes.unwrap().median);
     assert!(many.peers.most <= 32.0, "{:?}", many.peers);
     assert!(many.schedulers.len() > few.schedulers.len());
-}
-
-#[test]
-fn a_node_pays_little_for_the_tasks_that_their_parents_keep() {
-    let options = "--actors 0 --rate 750 --seconds 1";
-    let [kept, submitted] = [with_kept_children, scenario].map(|make| Steady::run(&make(options)).unwrap().load.counts);
-    assert!(kept[Count::TasksKept].total >= 0.95 * submitted[Count::Tasks].total, "{:?}", kept[Count::TasksKept]);
-    assert!(kept[Count::NodeCpuUs].total <= 0.1 * submitted[Count::NodeCpuUs].total);
 }
 
 #[test]
@@ -92,7 +79,7 @@ fn the_owner_of_what_every_node_reads_by_its_id_hears_from_only_a_few() {
 #[test]
 fn the_learners_node_does_not_hear_from_every_reader_of_the_weights() {
     let options = "--nodes 150 --actors 1 --rate 0 --rewards --learner --skip-seconds 1.5 --seconds 1";
-    let report = with_kept_children::<Steady>(options).run().unwrap();
+    let report = scenario::<Steady>(options).run().unwrap();
     assert!(
         report.load.counts[Count::BlobBytesReceived].median >= 1e6 && report.peers.most <= 100.0,
         "{:?}",
@@ -122,9 +109,9 @@ fn machines_that_die_together_cost_only_what_is_needed_and_each_thing_once() {
 }
 
 #[test]
-fn rollouts_that_had_kept_their_rewards_go_on_after_their_machines_die() {
-    let report = with_kept_children::<Disaster>("--rewards --chains 0 --stored-mb 0 --seconds 4").run().unwrap();
-    assert!(report.before.counts[Count::TasksKept].total >= report.before.counts[Count::Steps].total);
+fn rollouts_with_rewards_go_on_after_their_machines_die() {
+    let report = scenario::<Disaster>("--rewards --chains 0 --stored-mb 0 --seconds 4").run().unwrap();
+    assert!(report.before.counts[Count::TasksRun].total >= report.before.counts[Count::Steps].total);
     assert_eq!(report.simulators_still_stalled, 0);
 }
 
@@ -159,7 +146,7 @@ fn no_more_is_sent_than_the_links_of_hosts_and_racks_can_carry() {
 #[test]
 fn the_learner_publishes_weights_for_every_section() {
     let options = "--nodes 52 --actors 1 --rate 0 --rewards --learner --seconds 1.5";
-    let counts = with_kept_children::<Steady>(options).run().unwrap().load.counts;
+    let counts = scenario::<Steady>(options).run().unwrap().load.counts;
     assert!(counts[Count::Updates].total >= 2.0 && counts[Count::Episodes].total >= 52.0, "{counts:?}");
     assert!(counts[Count::BlobBytesReceived].median >= 1e6, "{counts:?}");
 }
@@ -167,7 +154,7 @@ fn the_learner_publishes_weights_for_every_section() {
 #[test]
 fn lasting_overflow_goes_to_a_few_helpers_and_seldom_through_a_global_scheduler() {
     let hot = "--nodes 60 --nodes-each 2 --cores 1 --copies 3 --actors 0 --rate 750 --skewed --tunnel-us 60";
-    let report = with_kept_children::<Steady>(&format!("{hot} --skip-seconds 1 --seconds 1")).run().unwrap();
+    let report = scenario::<Steady>(&format!("{hot} --skip-seconds 1 --seconds 1")).run().unwrap();
     let counts = report.load.counts;
     assert!(counts[Count::Tasks].total >= 0.98 * f64::from(report.tasks_offered_per_s), "{counts:?}");
     assert!(counts[Count::Credit].total <= counts[Count::TasksRun].total / 10.0, "{counts:?}");

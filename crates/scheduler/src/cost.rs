@@ -9,13 +9,11 @@ use upwell_protocol::session::BUNDLE_LIFE;
 
 use crate::RunTime;
 
-/// What a parent and its node spend on one more submission among many. Any number of briefer children are kept.
+/// What a parent and its node spend on one more submission among many.
 pub const SUBMIT_WORK: Duration = Duration::from_micros(12);
 /// What waking a process costs, with its cold caches and its answer. Less work is not worth one more worker.
 pub const WAKE_WORK: Duration = Duration::from_micros(150);
 
-/// A worker keeps children while they come to no more than a few exchanges with other workers would cost.
-pub const MOST_KEPT_WORK: Duration = WAKE_WORK.saturating_mul(4);
 /// Well under a bundle's life, so that one is seldom cut short.
 pub const MOST_BUNDLED_WORK: Duration = Duration::from_micros(BUNDLE_LIFE.as_micros() as u64 * 2 / 5);
 /// What two nodes spend on moving a task among many: it and its result are each written, sent, read and applied. A

@@ -1,12 +1,9 @@
-//! The worker processes that run tasks: which one takes the next, and how many there should be.
+//! The worker processes that run tasks: which one takes the next, and how many there should be. Each runs one at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::{CallerId, Duration, SessionId, Time};
 
-/// Blocked tasks get processes of their own until there are this many more processes than cores. A task that shares
-/// one may have to wait for the interpreter's lock when it wakes.
-const MAX_EXTRA_PROCESSES: usize = 12;
 /// Idle workers kept ready, so that a task seldom waits for a fork.
 const SPARE_PROCESSES: usize = 2;
 const MAX_WARM_PROCESSES: usize = 64;
@@ -27,8 +24,6 @@ pub type Tenant = (CallerId, u64);
 struct Worker {
     /// Whose task it last took. A process has one program's modules, directory and variables at a time.
     tenant: Option<Tenant>,
-    tasks: u32,
-    blocked: u32,
     active_at: Time,
 }
 
@@ -39,7 +34,7 @@ impl Pool {
 
     pub fn add(&mut self, now: Time, session: SessionId) {
         self.starting = self.starting.saturating_sub(1);
-        self.workers.insert(session, Worker { tenant: None, tasks: 0, blocked: 0, active_at: now });
+        self.workers.insert(session, Worker { tenant: None, active_at: now });
         self.idle.push_front(session);
     }
 
@@ -48,23 +43,11 @@ impl Pool {
         self.idle.retain(|idle| *idle != session);
     }
 
-    fn is_full(&self) -> bool {
-        self.workers.len() + self.starting >= self.warm + MAX_EXTRA_PROCESSES
-    }
-
-    /// The warmest idle worker or, in a full pool, the one of this tenant's whose tasks have been blocked for longest.
-    pub fn claim_for_task(&mut self, now: Time, tenant: Tenant) -> Option<SessionId> {
-        let session = self.idle.pop_back().or_else(|| {
-            let stalled = self.workers.iter().filter(|(_, it)| it.blocked == it.tasks && it.tenant == Some(tenant));
-            self.is_full().then(|| stalled.min_by_key(|(_, worker)| worker.active_at))?.map(|(session, _)| *session)
-        })?;
-        self.update(now, session, |worker| (worker.tasks, worker.tenant) = (worker.tasks + 1, Some(tenant)));
+    /// The warmest idle worker.
+    pub fn claim_for_task(&mut self, tenant: Tenant) -> Option<SessionId> {
+        let session = self.idle.pop_back()?;
+        self.workers.entry(session).and_modify(|worker| worker.tenant = Some(tenant));
         Some(session)
-    }
-
-    /// The worker has begun one more task of its own accord.
-    pub fn join(&mut self, now: Time, session: SessionId) {
-        self.update(now, session, |worker| worker.tasks += 1);
     }
 
     /// The coldest idle worker, which leaves the pool.
@@ -80,38 +63,19 @@ impl Pool {
         self.claim_for_actor()
     }
 
-    pub fn has_one_task(&self, session: SessionId) -> bool {
-        self.workers.get(&session).is_some_and(|worker| worker.tasks == 1)
-    }
-
-    pub fn block(&mut self, now: Time, session: SessionId) {
-        self.update(now, session, |worker| worker.blocked += 1);
-    }
-
-    pub fn unblock(&mut self, now: Time, session: SessionId) {
-        self.update(now, session, |worker| worker.blocked -= 1);
-    }
-
     pub fn finish(&mut self, now: Time, session: SessionId) {
-        self.update(now, session, |worker| worker.tasks -= 1);
-        self.idle.extend(self.workers.get(&session).filter(|worker| worker.tasks == 0).map(|_| session));
-    }
-
-    fn update(&mut self, now: Time, session: SessionId, change: impl FnOnce(&mut Worker)) {
         if let Some(worker) = self.workers.get_mut(&session) {
             worker.active_at = now;
-            change(worker);
+            self.idle.push_back(session);
         }
     }
 
-    /// How many workers to start now, given how many jobs could claim none. It stops at a full pool, in which some of
-    /// them may share a worker after all: let them try, and then ask again.
+    /// How many workers to start now, given how many jobs could claim none.
     pub fn poll_starts(&mut self, waiting: usize) -> usize {
-        let spare = if self.warm == 0 || self.is_full() { 0 } else { SPARE_PROCESSES };
+        let spare = if self.warm == 0 { 0 } else { SPARE_PROCESSES };
         let lacking =
             (waiting + spare.saturating_sub(self.idle.len())).max(self.warm.saturating_sub(self.workers.len()));
-        let room = (self.warm + MAX_EXTRA_PROCESSES).saturating_sub(self.workers.len() + self.starting);
-        let starts = lacking.saturating_sub(self.starting).min(if self.is_full() { usize::MAX } else { room });
+        let starts = lacking.saturating_sub(self.starting);
         self.starting += starts;
         starts
     }
@@ -136,50 +100,13 @@ mod tests {
     const TENANT: Tenant = (CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, 0);
 
     #[test]
-    fn blocked_tasks_stop_costing_processes_once_the_pool_is_full() {
-        let (mut pool, mut forked) = (Pool::new(2), 0);
-        for task in 0..1000 {
-            let session = loop {
-                if let Some(session) = pool.claim_for_task(Time(task), TENANT) {
-                    break session;
-                }
-                for _ in 0..pool.poll_starts(1) {
-                    forked += 1;
-                    pool.add(Time(task), SessionId(forked));
-                }
-            };
-            pool.block(Time(task), session);
-        }
-        assert!(forked as usize <= 2 + MAX_EXTRA_PROCESSES + SPARE_PROCESSES, "{forked} processes");
-    }
-
-    #[test]
-    fn a_burst_of_tasks_fills_the_pool_before_it_overflows_it() {
-        let mut pool = Pool::new(2);
-        assert_eq!([100, 0, 20].map(|waiting| pool.poll_starts(waiting)), [2 + MAX_EXTRA_PROCESSES, 0, 6]);
-    }
-
-    #[test]
-    fn a_task_never_joins_one_that_is_running() {
+    fn a_task_never_joins_another() {
         let mut pool = Pool::new(1);
-        for session in 0..2 * MAX_EXTRA_PROCESSES as u64 {
+        for session in 0..1000 {
             pool.add(Time(0), SessionId(session));
-            assert_eq!(pool.claim_for_task(Time(0), TENANT), Some(SessionId(session)));
+            assert_eq!(pool.claim_for_task(TENANT), Some(SessionId(session)));
         }
-        assert_eq!(pool.claim_for_task(Time(0), TENANT), None);
-    }
-
-    #[test]
-    fn a_task_never_joins_those_of_another_driver() {
-        let mut pool = Pool::new(1);
-        for session in (0..2 * MAX_EXTRA_PROCESSES as u64).map(SessionId) {
-            pool.add(Time(0), session);
-            pool.claim_for_task(Time(0), TENANT);
-            pool.block(Time(0), session);
-        }
-        assert_eq!(pool.claim_for_task(Time(0), (CallerId { serial: 2, ..TENANT.0 }, 0)), None);
-        assert_eq!(pool.poll_starts(1), 1);
-        assert!(pool.claim_for_task(Time(0), TENANT).is_some());
+        assert_eq!(pool.claim_for_task(TENANT), None);
     }
 
     #[test]
@@ -187,7 +114,7 @@ mod tests {
         let mut pool = Pool::new(4);
         let sessions = || (0..4).map(SessionId);
         sessions().for_each(|session| pool.add(Time(0), session));
-        sessions().for_each(|_| _ = pool.claim_for_task(Time(0), TENANT));
+        sessions().for_each(|_| _ = pool.claim_for_task(TENANT));
         sessions().for_each(|session| pool.finish(Time(0), session));
         assert_eq!((pool.claim_unused(), pool.poll_starts(1)), (None, 1));
         pool.add(Time(0), SessionId(4));

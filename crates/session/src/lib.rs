@@ -8,7 +8,6 @@
 //! - Poll each [`Operation`] again once its [`Want`] is met, and write all that is queued before sleeping for that.
 
 mod captures;
-mod children;
 mod direct;
 mod io;
 mod notices;
@@ -30,4 +29,4 @@ pub use read::{Get, Got, Wait};
 pub use requests::{Answer, Ticket};
 pub use session::{Role, Session};
 pub use submission::{Confirmation, Context, Made, Program, Proposal, Purpose};
-pub use work::{Order, Step, ThreadToken, Work};
+pub use work::{Order, Step, Work};

@@ -62,8 +62,6 @@ pub enum Want {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReadError {
-    /// The step that asked has been cancelled.
-    Cancelled,
     /// It depends on a quarantined shard, as this says.
     Stuck(String),
     /// The node has broken the protocol in this way.
@@ -94,7 +92,6 @@ impl Operation for Question {
 
     fn poll(&mut self, now: Time, session: &mut Session<impl RecordedInputs>) -> Progress<Self::Output> {
         Progress::Ready(match session.requests.take_answer(self.ticket) {
-            Some(Answer::Interrupted) => Err(ReadError::Cancelled),
             Some(Answer::Stuck(reason)) => Err(ReadError::Stuck(reason)),
             Some(answer) => Ok(Some(answer)),
             None if self.deadline.is_some_and(|deadline| deadline <= now) => {

@@ -267,12 +267,10 @@ fn at_hand(
     objects: &[ObjectId],
 ) -> Vec<Option<Delivery>> {
     if session.role == Role::Worker {
-        let mut values = session.kept_values(context, objects);
-        if let ([object], [value @ None]) = (objects, &mut values[..]) {
-            let may_read = !context.step.is_some_and(|step| session.nursery.must_see_reads_of(step));
-            *value = session.readiness.preview(*object).filter(|preview| may_read && !preview.is_error);
-        }
-        return values;
+        // The node must see the reads of a task that has called an actor, since they end its exclusive sessions.
+        let may_read = objects.len() == 1 && !context.step.is_some_and(|step| session.work.has_called(step));
+        let preview = |id: &ObjectId| may_read.then(|| session.readiness.preview(*id))?.filter(|it| !it.is_error);
+        return objects.iter().map(preview).collect();
     }
     session.readiness.note_read(objects);
     // The node must see an error among the rest, or it would wait for them.

@@ -38,7 +38,6 @@ impl<I: RecordedInputs> Session<I> {
             Reply::SlowDown { after } => self.stride.slow_down(after),
             Reply::Crowded => self.stride.is_crowded = true,
             Reply::Previews(previews) => self.readiness.handle_previews(previews),
-            Reply::Brief { code, value, takes, allowance } => self.nursery.handle_brief(code, value, takes, allowance),
             Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
             Reply::Replay { task, inputs, has_history, yielded } => {
                 self.inputs.handle_replay(task, &inputs, has_history, yielded)

@@ -23,8 +23,6 @@ pub enum Answer {
     Cluster(Vec<NodeReport>),
     /// `None` if the step stopped replaying before this submission, so that its proposal stands.
     Identity(Option<TaskId>),
-    /// The step that asked has been cancelled.
-    Interrupted,
     /// It depends on a quarantined shard, as this says.
     Stuck(String),
 }
@@ -64,15 +62,13 @@ struct Question {
     /// The step whose submission awaits its identity.
     replay_of: Option<TaskId>,
     repeat: Option<(Op, Time)>,
-    /// The step that is reading.
-    reader: Option<TaskId>,
     /// No thread waits for this one in particular.
     is_detached: bool,
 }
 
 impl Question {
     fn new(number: u64) -> Self {
-        Question { ticket: Ticket(number), replay_of: None, repeat: None, reader: None, is_detached: false }
+        Question { ticket: Ticket(number), replay_of: None, repeat: None, is_detached: false }
     }
 }
 
@@ -108,7 +104,7 @@ impl Requests {
     pub fn ask(&mut self, now: Time, outputs: &mut VecDeque<Output>, within: Option<TaskId>, op: Op) -> Ticket {
         let repeat = self.keeps_requests.then(|| (op.clone(), now));
         let number = self.send(outputs, within, false, op, Vec::new());
-        self.questions.insert(number, Question { repeat, reader: within, ..Question::new(number) });
+        self.questions.insert(number, Question { repeat, ..Question::new(number) });
         Ticket(number)
     }
 
@@ -137,14 +133,6 @@ impl Requests {
 
     pub fn take_arrivals(&mut self) -> Vec<(Ticket, Answer)> {
         mem::take(&mut self.arrivals)
-    }
-
-    /// Ends the step's open reads, and returns their numbers.
-    pub fn interrupt(&mut self, step: TaskId) -> Vec<u64> {
-        let own = self.questions.iter().filter(|(_, question)| question.reader == Some(step));
-        let numbers: Vec<_> = own.map(|(number, _)| *number).collect();
-        numbers.iter().for_each(|number| self.answer(*number, Answer::Interrupted));
-        numbers
     }
 
     /// The request `number` was the last that its step replayed. Returns that step.

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use upwell_protocol::session::{Notice, Op};
-use upwell_protocol::{CallerId, Digest, Failure, ObjectId, TaskId, Time, earliest};
-use upwell_scheduler::{News, Nursery};
+use upwell_protocol::{CallerId, Failure, ObjectId, TaskId, Time, earliest};
 
 use crate::direct::Direct;
 use crate::notices::{Notices, Unreported};
@@ -31,7 +30,6 @@ pub struct Session<I = NoInputs> {
     pub inputs: I,
     pub(crate) requests: Requests,
     pub(crate) work: Work,
-    pub(crate) nursery: Nursery,
     pub(crate) direct: Direct,
     pub(crate) readiness: Readiness,
     pub(crate) notices: Notices,
@@ -46,8 +44,7 @@ pub struct Session<I = NoInputs> {
 }
 
 impl<I: RecordedInputs> Session<I> {
-    /// `digest_of` gives the digest of a kept child, from its seed and its arguments.
-    pub fn new(caller: CallerId, role: Role, saves: bool, digest_of: fn(Digest, &[u8]) -> Digest) -> Self {
+    pub fn new(caller: CallerId, role: Role, saves: bool) -> Self {
         Session {
             caller,
             role,
@@ -55,7 +52,6 @@ impl<I: RecordedInputs> Session<I> {
             inputs: I::default(),
             requests: Requests::new(role == Role::RoamingDriver),
             work: Work::default(),
-            nursery: Nursery::new(digest_of),
             direct: Direct::default(),
             readiness: Readiness::default(),
             notices: Notices::default(),
@@ -78,7 +74,7 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.work.bundle_ends_at(), self.write_by, self.nursery.deadline()])
+        earliest([self.work.bundle_ends_at(), self.write_by])
     }
 
     /// It may be called early too.
@@ -87,8 +83,6 @@ impl<I: RecordedInputs> Session<I> {
             return;
         }
         self.decline_if_late(now);
-        let news = self.nursery.poll(now);
-        self.reveal(news);
         self.write(Urgency::Now);
     }
 
@@ -160,7 +154,7 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// Queues a request, after the blobs that it names, and returns its number.
-    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, blobs: Vec<Staged>) -> u64 {
+    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, blobs: Vec<Staged>) -> u64 {
         if op.is_output() && !within.is_some_and(|step| self.is_direct_call(step)) {
             self.place_after_direct_call();
         }
@@ -170,8 +164,13 @@ impl<I: RecordedInputs> Session<I> {
             let turns = Op::Turns(mem::take(&mut self.work.turns).into());
             self.queue(None, turns);
         }
+        if let (Some(step), Op::Submit { spec, .. }) = (within, &op)
+            && spec.callee().is_some()
+        {
+            self.work.note_call(step);
+        }
         let has_blobs = !blobs.is_empty();
-        self.precede(within, &mut op, has_blobs);
+        self.direct.handle_request(within, &op, has_blobs, &mut self.outputs);
         let number = self.requests.send(&mut self.outputs, within, confirm, op, blobs);
         if has_blobs {
             self.direct.note_blobs(number);
@@ -180,20 +179,18 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// Queues a request that has an answer. The thread is about to wait for that, so its bundle ends here.
-    pub(crate) fn ask(&mut self, now: Time, within: Option<TaskId>, mut op: Op) -> Ticket {
+    pub(crate) fn ask(&mut self, now: Time, within: Option<TaskId>, op: Op) -> Ticket {
         self.decline();
         self.lone_saves.end();
         self.send_inputs(within, &op);
-        self.precede(within, &mut op, false);
+        self.direct.handle_request(within, &op, false, &mut self.outputs);
         self.requests.ask(now, &mut self.outputs, within, op)
     }
 
-    /// Lets go of what the lease holds. That shows nothing, so only kept children need go ahead of it.
+    /// Lets go of what the lease holds. That shows nothing, so nothing need go ahead of it.
     pub fn release(&mut self, objects: Vec<ObjectId>) {
         if !objects.is_empty() {
-            let mut op = Op::Release(objects);
-            self.precede(None, &mut op, false);
-            self.requests.send(&mut self.outputs, None, false, op, Vec::new());
+            self.requests.send(&mut self.outputs, None, false, Op::Release(objects), Vec::new());
         }
     }
 
@@ -202,19 +199,6 @@ impl<I: RecordedInputs> Session<I> {
         for (step, piece) in self.inputs.take_ahead_of(within, || self.work.branch_of(within), op) {
             let inputs = Op::Inputs { piece, is_provisional: false };
             self.requests.send(&mut self.outputs, Some(step), false, inputs, Vec::new());
-        }
-    }
-
-    /// Tells the node of the kept children that it must know of first, and closes a channel that the request ends.
-    fn precede(&mut self, within: Option<TaskId>, op: &mut Op, has_blobs: bool) {
-        let news = self.nursery.precede(within, op);
-        self.reveal(news);
-        self.direct.handle_request(within, op, has_blobs, &mut self.outputs);
-    }
-
-    pub(crate) fn reveal(&mut self, news: News) {
-        for (within, op) in news {
-            self.requests.send(&mut self.outputs, Some(within), false, op, Vec::new());
         }
     }
 

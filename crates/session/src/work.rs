@@ -9,10 +9,6 @@ use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId, Time};
 
 use crate::{Context, Delivery};
 
-/// Whatever the session's driver knows a thread by.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ThreadToken(pub u64);
-
 #[derive(Debug)]
 pub enum Order {
     /// With one delivery for each of the spec's needs.
@@ -60,8 +56,7 @@ pub struct Step {
     pub began: Time,
     /// The one that the node takes its next request to come from.
     branch: Branch,
-    /// The thread that took it.
-    thread: ThreadToken,
+    has_called: bool,
 }
 
 impl Step {
@@ -175,19 +170,12 @@ impl Work {
         is_new && has_begun
     }
 
-    /// The thread that took this task, while it is running that and not a child of it.
-    pub fn thread_of(&self, task: TaskId) -> Option<ThreadToken> {
-        let step = self.steps.get(&task).filter(|step| step.is_task)?;
-        let has_child = self.steps.values().any(|other| other.thread == step.thread && other.began > step.began);
-        (!has_child).then_some(step.thread)
-    }
-
     /// Whether a run that has just been taken is not to begin. A concurrent actor may have to replay part of one.
     pub(crate) fn is_unwanted(&self, run: &Run) -> bool {
         run.spec.is_void() || (!self.is_concurrent && self.is_cancelled(run.spec.id))
     }
 
-    pub(crate) fn take(&mut self, now: Time, thread: ThreadToken) -> Option<Order> {
+    pub(crate) fn take(&mut self, now: Time) -> Option<Order> {
         let order = self.orders.pop_front()?;
         self.is_next_bundled = false;
         if !order.is_task() {
@@ -197,12 +185,12 @@ impl Work {
             }
         }
         if let Order::Run(run, _) = &order {
-            self.begin(now, run, thread);
+            self.begin(now, run);
         }
         Some(order)
     }
 
-    pub(crate) fn begin(&mut self, began: Time, run: &Run, thread: ThreadToken) {
+    fn begin(&mut self, began: Time, run: &Run) {
         let &Run { ref spec, replaying, finished, implied, unhurried, .. } = run;
         let (id, driver, deterministic) = (spec.id, spec.driver, spec.deterministic);
         let is_task = matches!(spec.kind, Kind::Task(_));
@@ -219,27 +207,16 @@ impl Work {
             unhurried,
             began,
             branch,
-            thread,
+            has_called: false,
         };
         self.steps.insert(id, step);
         self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
-    }
-
-    /// A kept child makes way for another like it.
-    pub(crate) fn succeed(&mut self, began: Time, child: TaskId, id: TaskId) {
-        let step = self.steps.remove(&child).expect("it is running");
-        self.steps.insert(id, Step { id, began, ..step });
     }
 
     /// When the oldest step began that could have a savepoint.
     pub fn oldest_undeclared(&self) -> Option<Time> {
         let steps = self.steps.values().filter(|_| !self.is_concurrent && !self.keeps_no_history);
         steps.filter(|step| !step.deterministic).map(|step| step.began).min()
-    }
-
-    /// Then so are the threads that these steps have started.
-    pub(crate) fn is_all_declared(&self) -> bool {
-        self.steps.values().all(|step| step.deterministic)
     }
 
     /// The step for which a thread acts, given the one that it took itself.
@@ -251,7 +228,7 @@ impl Work {
     /// Until the node says otherwise, an earlier worker may have left it a history.
     pub(crate) fn begin_background(&mut self, began: Time, id: TaskId, driver: CallerId) {
         let (is_task, deterministic, runs_ahead, finished, implied, unhurried) = Default::default();
-        let (thread, replaying) = (ThreadToken::default(), true);
+        let replaying = true;
         self.background = Some(Step {
             id,
             driver,
@@ -263,8 +240,8 @@ impl Work {
             implied,
             unhurried,
             began,
-            thread,
             branch: Branch::MAIN,
+            has_called: false,
         });
     }
 
@@ -298,6 +275,14 @@ impl Work {
     /// Returns whether the last request of the step came from another.
     pub(crate) fn switch_branch(&mut self, step: TaskId, branch: Branch) -> bool {
         self.steps.get_mut(&step).is_some_and(|step| std::mem::replace(&mut step.branch, branch) != branch)
+    }
+
+    pub(crate) fn note_call(&mut self, step: TaskId) {
+        self.steps.entry(step).and_modify(|step| step.has_called = step.is_task && step.deterministic);
+    }
+
+    pub(crate) fn has_called(&self, step: TaskId) -> bool {
+        self.steps.get(&step).is_some_and(|step| step.has_called)
     }
 
     pub(crate) fn end_replay(&mut self, step: TaskId) {

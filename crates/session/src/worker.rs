@@ -3,15 +3,15 @@
 use upwell_protocol::session::{Finish, Op};
 use upwell_protocol::{CallerId, TaskId, Time, Value};
 
-use crate::{Order, Output, RecordedInputs, Session, Staged, ThreadToken, Urgency};
+use crate::{Order, Output, RecordedInputs, Session, Staged, Urgency};
 
 const TURNS_PIECE_BYTES: usize = 256 << 10;
 
 impl<I: RecordedInputs> Session<I> {
     /// Takes [`crate::Work::next_order`]. A run becomes a step, unless it is not to begin, and then this gives `None`.
-    pub fn take_order(&mut self, now: Time, thread: ThreadToken) -> Option<Order> {
+    pub fn take_order(&mut self, now: Time) -> Option<Order> {
         let was_bundled = self.work.is_next_bundled();
-        let order = self.work.take(now, thread)?;
+        let order = self.work.take(now)?;
         if matches!(order, Order::Restore { .. }) {
             self.announce(None);
         }
@@ -27,7 +27,6 @@ impl<I: RecordedInputs> Session<I> {
             if run.is_announced() && !is_handed_on && !was_bundled {
                 self.announce(Some(run.spec.id));
             }
-            self.nursery.handle_run(run);
         }
         Some(order)
     }
@@ -39,24 +38,21 @@ impl<I: RecordedInputs> Session<I> {
         self.write(Urgency::Now);
     }
 
-    /// Ends a step. Its results are `plain` if none is an error: an error is sealed even for a kept child, since it may
-    /// well not be the same another time.
-    pub fn finish(&mut self, now: Time, id: TaskId, finish: Finish, blobs: Vec<Staged>, is_plain: bool) {
+    /// Ends a step.
+    pub fn finish(&mut self, now: Time, id: TaskId, finish: Finish, blobs: Vec<Staged>) {
         self.decline_if_late(now);
         let is_unhurried_call = self.work.acting_for(Some(id)).is_some_and(|step| step.unhurried && !step.is_task);
         let may_wait = is_unhurried_call && finish.checkpoint.is_none() && self.work.queued() > 0;
-        let unkept = if is_plain { self.nursery.finish(id, finish) } else { Some(finish) };
-        let is_kept = unkept.is_none();
-        match unkept {
-            Some(finish) if self.is_direct_call(id) => self.respond(id, finish, blobs),
-            Some(finish) => _ = self.send(Some(id), false, Op::Finish(finish), blobs),
-            None => self.unreported.tally.kept += 1,
+        if self.is_direct_call(id) {
+            self.respond(id, finish, blobs);
+        } else {
+            self.send(Some(id), false, Op::Finish(finish), blobs);
         }
         let bundle_ends_at = self.work.bundle_ends_at();
         if self.end_step(id) {
             // The bundle's last task writes for all, unless it takes too long.
             self.write_by = bundle_ends_at;
-        } else if !is_kept {
+        } else {
             self.write(if may_wait { Urgency::Soon } else { Urgency::Now });
         }
     }
@@ -96,14 +92,6 @@ impl<I: RecordedInputs> Session<I> {
     pub fn begin_background(&mut self, now: Time, driver: CallerId) -> TaskId {
         self.work.begin_background(now, self.caller.background(), driver);
         self.caller.background()
-    }
-
-    /// Has the step's open gets and waits fail with [`crate::ReadError::Cancelled`]. Returns whether it had any.
-    pub fn interrupt_reads(&mut self, step: TaskId) -> bool {
-        let numbers = self.requests.interrupt(step);
-        numbers.iter().for_each(|number| self.queue(None, Op::Abandon(*number)));
-        self.write(Urgency::Now);
-        !numbers.is_empty()
     }
 
     pub(crate) fn handle_cancel(&mut self, step: TaskId) {

@@ -63,7 +63,7 @@ impl Page {
 pub(crate) fn render(Observation { status, usage, account, .. }: &Observation) -> String {
     let (mut page, totals, counts) = (Page::default(), &account.totals, &status.counts);
     page.one("ready", "Whether the node's shard is at home and saving.", u8::from(status.ready));
-    let finished = [("task", totals.tasks), ("call", totals.calls), ("kept_child", totals.kept)];
+    let finished = [("task", totals.tasks), ("call", totals.calls)];
     page.split("finished_total", "Tasks and calls that ended here, replays included.", "kind", &finished);
     let started = [("here", counts.tasks_started_where_made), ("elsewhere", counts.tasks_started_for_others)];
     page.split("tasks_started_total", "Tasks started here, by where they were made.", "made", &started);

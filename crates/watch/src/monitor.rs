@@ -56,7 +56,7 @@ pub struct Point {
     /// Workers' processor time, and what is reserved, as shares of the living nodes' CPUs.
     pub busy: f64,
     pub reserved: f64,
-    /// Tasks, calls and kept children.
+    /// Tasks and calls.
     pub calls_per_s: f64,
     pub overhead_p50_ms: Option<f64>,
     pub overhead_p99_ms: Option<f64>,
@@ -90,8 +90,8 @@ impl Rates {
         let rate = |count: fn(&Observation) -> u64| count(new).saturating_sub(count(old)) as f64 / seconds;
         Rates {
             busy_cpus: rate(|it| it.usage.worker_cpu_us) / 1e6,
-            calls: rate(|it| it.account.totals.tasks + it.account.totals.calls + it.account.totals.kept),
-            local_tasks: rate(|it| it.status.counts.tasks_started_where_made + it.account.totals.kept),
+            calls: rate(|it| it.account.totals.tasks + it.account.totals.calls),
+            local_tasks: rate(|it| it.status.counts.tasks_started_where_made),
             foreign_tasks: rate(|it| it.status.counts.tasks_started_for_others),
         }
     }

@@ -64,9 +64,8 @@ pub fn send(cluster: &mut Cluster, draws: &mut Draws) {
 
 fn mend(op: &mut Op, fresh: TaskId, step: Option<&Spec>, has_channel: bool, draws: &mut Draws) {
     match op {
-        Op::Submit { spec, child, digest, site } => {
+        Op::Submit { spec, digest, site } => {
             mend_spec(Arc::make_mut(spec), fresh, draws);
-            child.take_if(|_| !matches!(spec.kind, Kind::Task(_)));
             if has_channel && spec.callee().is_some() && !draws.rarely() {
                 *op = Op::Direct { spec: spec.clone(), digest: *digest, site: *site };
             }

@@ -78,11 +78,8 @@ impl Scene<'_, '_> {
         let spec = Arc::new(Spec { id, driver: id.caller, ..spec });
         self.draws.objects.extend(spec.creates());
         let is_direct = self.cluster.clients[&session].channel.is_some();
-        let op = if is_direct {
-            Op::Direct { spec, digest, site: None }
-        } else {
-            Op::Submit { spec, digest, site: None, child: None }
-        };
+        let op =
+            if is_direct { Op::Direct { spec, digest, site: None } } else { Op::Submit { spec, digest, site: None } };
         self.send(session, within, op).map(|()| id)
     }
 

@@ -11,7 +11,7 @@ import functools
 import importlib
 import sys
 import weakref
-from types import ModuleType
+from types import BuiltinMethodType, MethodType, ModuleType
 from typing import Any
 
 from upwell._canonical import arrays, tensors
@@ -26,6 +26,8 @@ def reducer_for(kind: type) -> Reducer | None:
     """None if this class's own pickles will do."""
     if (kind.__module__, kind.__name__) in _GLOBAL_GENERATORS:
         return _reduce_generator
+    if kind is MethodType or kind is BuiltinMethodType:
+        return _reduce_method
     if issubclass(kind, ModuleType) and kind is not ModuleType:
         return _reduce_module
     if kind is weakref.WeakSet:
@@ -41,6 +43,16 @@ def _reduce_generator(generator: Any, _: StandIn) -> Any:
     home = type(generator).__module__
     module, name = sys.modules[home], _GLOBAL_GENERATORS[home, type(generator).__name__]
     return (getattr, (module, name)) if getattr(module, name) is generator else NotImplemented
+
+
+def _reduce_method(method: Any, _: StandIn) -> Any:
+    """After `from random import seed`, a function is to find what its worker's module has under that name."""
+    kind = type(method.__self__)
+    for (home, name), instance in _GLOBAL_GENERATORS.items():
+        if kind.__name__ == name and getattr(sys.modules.get(home), instance, None) is method.__self__:
+            module = sys.modules[home.removesuffix(".mtrand")]
+            return (getattr, (module, method.__name__)) if hasattr(module, method.__name__) else NotImplemented
+    return NotImplemented
 
 
 def _reduce_module(module: Any, _: StandIn) -> Any:

@@ -55,8 +55,8 @@ class Probe:
         self._calls = 0
         self._taken = threading.local()
 
-    def next_order(self, timeout_s: float | None) -> Any:
-        order = self._session.next_order(timeout_s)
+    def next_order(self) -> Any:
+        order = self._session.next_order()
         self._taken.run = order if type(order) is Run else None
         if type(order) is Run and order.kind == "call" and not order.finished and process.actor:
             self._before_call(process.actor, order)

@@ -137,7 +137,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
             _native.allow_tracing_by(node)  # For `upwell stack`.
             if "PYTHONBREAKPOINT" not in os.environ:
                 sys.breakpointhook = _refuse_breakpoint
-            Worker(socket, surroundings).serve(None)
+            Worker(socket, surroundings).serve()
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)
     finally:

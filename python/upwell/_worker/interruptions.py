@@ -12,7 +12,6 @@ from upwell._process import process
 from upwell._worker.library import ENTERING
 
 if TYPE_CHECKING:
-    from collections.abc import Callable
     from types import FrameType
 
     from upwell._native import Performer
@@ -39,11 +38,11 @@ def listen(performer: Performer) -> None:
 
     def signal_again() -> None:
         time.sleep(_RETRY_S)
-        until_handled(lambda: signal.pthread_kill(main_thread, _SIGNAL))
+        signal_until_handled()
 
-    def until_handled(send: Callable[[], None]) -> None:
+    def signal_until_handled() -> None:
         before = signals_handled
-        send()
+        signal.pthread_kill(main_thread, _SIGNAL)
         for delay_s in _NUDGE_DELAYS_S:
             time.sleep(delay_s)
             if signals_handled != before:
@@ -52,7 +51,7 @@ def listen(performer: Performer) -> None:
 
     def interrupt(step: bytes) -> None:
         if process.actor is None:
-            until_handled(lambda: performer.interrupt(step, main_thread, _SIGNAL))
+            signal_until_handled()
         elif process.actor.overlap:
             process.actor.overlap.cancel(step)
 

@@ -20,7 +20,7 @@ def main() -> None:
     sys.breakpointhook = debugger.set_trace
     if debugger.MANNER == "step":
         debugger.stop_at_first_line()
-    worker.serve(None)
+    worker.serve()
 
 
 if __name__ == "__main__":

@@ -3,11 +3,9 @@
 from __future__ import annotations
 
 import collections
-import contextvars
 import os
 import pickle
 import sys
-import threading
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
@@ -24,7 +22,6 @@ from upwell._native import (
     Session,
     SessionLost,
     adopt,
-    pickle_simple,
 )
 from upwell._process import process, thread
 from upwell._recording import told
@@ -35,7 +32,6 @@ from upwell._worker.inputs import crash_notes
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
-from upwell._worker.randomness.streams import drawers
 from upwell._worker.results import FAILED, results_of
 from upwell._worker.snapshots import restoring
 from upwell._worker.snapshots.snapshotter import Snapshotter
@@ -43,10 +39,9 @@ from upwell._worker.surroundings import Surroundings
 
 if TYPE_CHECKING:
     from upwell._drill.probe import Probe
-    from upwell._native import Children, Failure, Incoming, Outgoing
+    from upwell._native import Failure, Incoming, Outgoing
     from upwell._worker.performance import Outcome
 
-_SPARE_THREAD_IDLE_S = 10.0
 
 _is_worth_a_look = Recorder.is_worth_a_look
 
@@ -54,7 +49,7 @@ _is_worth_a_look = Recorder.is_worth_a_look
 class Worker:
     def __init__(self, socket: str, surroundings: Surroundings) -> None:
         process.is_worker = True
-        self._session = Session.worker(socket, self._add_thread, self._run_children)
+        self._session = Session.worker(socket)
         self._library = Library(self._session, surroundings)
         self._output = Output(self._session)
         self._performer = Performer(self._session)
@@ -73,20 +68,22 @@ class Worker:
     def why_no_snapshot(self) -> str | None:
         return self._snapshots.obstacle()
 
-    def serve(self, idle_limit_s: float | None) -> None:
-        """Returns only if no order comes for that long. Anything that escapes an order ends the whole process."""
+    def serve(self) -> NoReturn:
+        """Runs every task on the main thread. Anything that escapes an order ends the whole process."""
         while True:
             try:
-                return self._obey(idle_limit_s)
+                self._obey()
             except BaseException as error:
                 if not isinstance(error, KeyboardInterrupt) or process.actor:
                     self.die_of(error)
                 # A cancellation has come just before a task's own code, or just after.
                 thread.run = thread.attachment = thread.classes_named = None
+                randomness.end_task()
                 self._performer.withdraw()
 
-    def _obey(self, idle_limit_s: float | None) -> None:
-        while (order := self._orders.next_order(idle_limit_s)) is not None:
+    def _obey(self) -> NoReturn:
+        while True:
+            order = self._orders.next_order()
             actor = process.actor
             if type(order) is Run:
                 if actor is None:
@@ -124,22 +121,6 @@ class Worker:
             return  # This process has been restored, and it was another that had the order.
         self._session.checkpoint(state)
 
-    def _run_children(self, children: Children) -> None:
-        """Called inside a `get`, by a thread that is in the middle of their parent, or that their parent started."""
-        parents = dict(vars(thread))
-        vars(thread).clear()
-        try:
-            # A context of their own keeps what each sets, such as a precision or an error state, from the other.
-            context = contextvars.Context()
-            for run in children:
-                context.run(self._run, run, children)
-        except KeyboardInterrupt:  # The parent was cancelled just before or after a child's own code.
-            raise
-        except BaseException as error:
-            self.die_of(error)
-        finally:
-            vars(thread).update(parents)
-
     def die_of(self, error: BaseException) -> NoReturn:
         if isinstance(error, ActorExit):
             self._clean_up()
@@ -163,10 +144,7 @@ class Worker:
         self._output.finish_lines()
         self._orders.finish(outcome[0], None, outcome[1])
 
-    def _add_thread(self) -> None:
-        threading.Thread(target=self.serve, args=(_SPARE_THREAD_IDLE_S,), name="upwell-task", daemon=True).start()
-
-    def _run(self, run: Run, siblings: Children | None = None) -> None:
+    def _run(self, run: Run) -> None:
         label, returns, args, needed = run.open()
         thread.run, thread.label = run, label
         kind, digest_of, checkpoint = run.kind, None, None
@@ -193,16 +171,11 @@ class Worker:
                     function = process.actor.method(label)
                     if process.actor.midway is not None:
                         function, args = process.actor.go_on, pickle.dumps((label,))
-                if "torch" in sys.modules:  # Its generator, and modes such as no_grad, would pass to the children.
-                    self._session.keep_children_apart()
+                if "torch" in sys.modules:
                     randomness.begin_step()
                 if run.manner is None:
                     positional, keywords = unpack(args, needed)
                     returned = function(*positional, **keywords)
-                    # The next kept child may need nothing set up that this one has not.
-                    while siblings and (result := pickle_simple(returned)) and (call := siblings.go_on(run, result)):
-                        positional, keywords = unpack(call, needed)
-                        returned = function(*positional, **keywords)
                     results = results_of(label, returns, returned)
                     del returned
                 else:
@@ -241,9 +214,7 @@ class Worker:
             if is_due and not run.finished:
                 checkpoint = actor.save()
         else:
-            if drawers and run.id in drawers:
-                drawers.remove(run.id)
-                randomness.end_task(run.id)
+            randomness.end_task()
             if self._snapshots.is_in_use:
                 self._snapshots.end_task(run)
             told.clear()
@@ -252,7 +223,7 @@ class Worker:
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
-        (self._orders if siblings is None else self._session).finish(results, checkpoint, digest_of)
+        self._orders.finish(results, checkpoint, digest_of)
 
     def _count_call(self, function: object, max_calls: int) -> None:
         if max_calls:

@@ -1,4 +1,4 @@
-# Bug C5: open.
+# Bug C5: fixed.
 """Forty trials each change to a folder of their own, wait for an actor, and write `result.txt`. No fault. They share
 a working directory, so many overwrite another's file and leave none of their own. Each folder should hold its own
 trial's result."""

@@ -1,4 +1,4 @@
-# Bug C5: open.
+# Bug C5: fixed.
 """Forty trials each set a global and an environment variable, wait for an actor, and read them back. No fault. Many
 read another trial's settings, because they run as threads of one process. Each should read its own."""
 

@@ -1,4 +1,4 @@
-# Bug C5: open.
+# Bug C5: fixed.
 """Forty tasks with max_retries=0 wait for an actor, and then one of them crashes. Others that shared its process
 fail with it. Only that one should fail."""
 

@@ -1,4 +1,4 @@
-# Bug C5: open.
+# Bug C5: fixed.
 """A declared task sets a variable for itself and waits for brief declared children, which set it for themselves.
 Each is right alone. No fault. The children run inside their parent's `get`, and it reads their setting. It should
 read its own, as without the declaration."""

@@ -1,4 +1,4 @@
-# Bug C5: open.
+# Bug C5: fixed.
 """Forty tasks each guard a `get` with `signal.alarm`. No fault. Those that are put in a blocked task's process are
 not on its main thread, and raise ValueError. All should finish."""
 

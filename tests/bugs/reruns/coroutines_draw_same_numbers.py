@@ -1,4 +1,4 @@
-# Bug R4: open.
+# Bug R4: fixed.
 """A task runs 2,000 coroutines, which each draw five random 64-bit IDs. With no fault, thousands of the IDs are the
 same. All 10,000 should differ."""
 

@@ -1,4 +1,4 @@
-# Bug R4: open.
+# Bug R4: fixed.
 """A script has `from random import randrange, seed`, and a task seeds and draws. The seed is ignored, with no fault.
 It should draw what plain Python does."""
 

@@ -1,4 +1,4 @@
-# Bug R4: open.
+# Bug R4: fixed.
 """A task seeds NumPy, and draws inside the `unrecorded()` block with which it times itself. With no fault the seed
 is ignored there. It should draw what the seed gives."""
 

@@ -1,4 +1,4 @@
-# Bug R4: open.
+# Bug R4: fixed.
 """A task seeds PyTorch and draws for long enough to be snapshotted. With no fault, its draws from then on are
 another stream's. They should be the seed's to the end."""
 

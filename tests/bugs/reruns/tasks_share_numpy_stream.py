@@ -1,4 +1,4 @@
-# Bug R4: open.
+# Bug R4: fixed.
 """48 tasks each seed NumPy, wait for one data set, and draw. With no fault, those that share a worker take each
 other's numbers. Each should get what its seed gives."""
 

@@ -1,4 +1,4 @@
-# Bug R4: open.
+# Bug R4: fixed.
 """24 tasks each seed PyTorch, wait for one data set, and draw. With no fault, those that share a worker take each
 other's numbers. Each should get what its seed gives."""
 

@@ -1,4 +1,4 @@
-# Bug A6: open.
+# Bug A6: fixed.
 """On a node with many waiting tasks, a task is cancelled while it imports a library. The import is cut short, and
 later tasks that use the library fail. Right: only the cancelled task is affected. No fault is needed. PyTorch fails
 like the small library here."""

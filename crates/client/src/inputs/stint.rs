@@ -1,5 +1,5 @@
 //! A *stint* is a stretch in which one thread acts for one step, and that step's replay cannot have ended. So what was
-//! decided at its start, such as whose numbers a global generator gives, can be checked by one comparison.
+//! decided at its start, such as whether a global generator needs a seed, can be checked by one comparison.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -81,17 +81,10 @@ impl Exchange {
 
     /// Returns once `want` is met or the deadline has passed. All that is queued is written before sleeping.
     pub fn wait(&self, host: &impl Host, want: Want, deadline: Option<Instant>) -> Result<Locked<'_>, Error> {
-        let me = thread::current().id();
         let mut is_late = false;
         loop {
-            let mut state = self.lock()?;
-            if want != Want::Order && state.needs_thread() {
-                state.pool.promise_thread();
-                drop(state);
-                host.start_thread().inspect_err(|_| self.state().pool.break_promise())?;
-                continue;
-            }
-            if state.is_met(want, me) {
+            let state = self.lock()?;
+            if state.is_met(want) {
                 return Ok(state);
             } else if let Some(ending) = &state.ending {
                 return Err(ending.clone().into());
@@ -161,10 +154,9 @@ impl Exchange {
         let mut state = self.state();
         state.flush();
         state.waiters.join(thread, want);
-        let needs_host = |state: &State| state.ending.is_some() || (want != Want::Order && state.needs_thread());
-        while !state.is_met(want, me) && !needs_host(&state) {
+        while !state.is_met(want) && state.ending.is_none() {
             let timeout = until.map(|until| until.saturating_duration_since(Instant::now()));
-            if state.may_lead(want, me) && state.waiters.try_lead(me) {
+            if state.may_lead(want) && state.waiters.try_lead(me) {
                 if !lead(&mut state, want, timeout) {
                     break;
                 }

@@ -23,11 +23,6 @@ pub trait Host {
     fn check_interrupt(&self) -> Result<(), Error> {
         Ok(())
     }
-
-    /// Starts a thread that will ask for an order, because a task has come while all the others are blocked.
-    fn start_thread(&self) -> Result<(), Error> {
-        Ok(())
-    }
 }
 
 /// The host of a plain Rust program.

@@ -58,10 +58,6 @@ impl Waiters {
         self.leader.is_some()
     }
 
-    pub fn leader_wants(&self, want: Want) -> bool {
-        self.iter().any(|waiter| waiter.want == want && self.leader == Some(waiter.thread.id()))
-    }
-
     /// The latest come first, since their caches are warmest and their answers tend to come soonest.
     pub fn iter(&self) -> impl Iterator<Item = &Waiter> {
         self.asleep.iter().rev()

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::{fmt, mem, sync::Arc};
 
 use parking_lot::Mutex;
-use upwell_protocol::{Map, ObjectId, Set, Spec};
+use upwell_protocol::{Map, ObjectId, Set};
 
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
 use crate::threads::fork::Birthplace;
@@ -45,8 +45,6 @@ pub struct Ref {
     lease: Arc<Lease>,
     counted: bool,
     is_own_actor: bool,
-    /// A kept child's result lasts while any ref shares its spec.
-    kept: Option<Arc<Spec>>,
 }
 
 impl Lease {
@@ -63,12 +61,12 @@ impl Lease {
         self.own_refs.load(SeqCst) > 0
     }
 
-    fn new_ref(self: &Arc<Self>, id: ObjectId, counted: bool, kept: Option<Arc<Spec>>) -> Ref {
+    fn new_ref(self: &Arc<Self>, id: ObjectId, counted: bool) -> Ref {
         let is_own_actor = self.own_actor.get() == Some(&id);
         if is_own_actor {
             self.own_refs.fetch_add(1, SeqCst);
         }
-        Ref { id, lease: self.clone(), counted, is_own_actor, kept }
+        Ref { id, lease: self.clone(), counted, is_own_actor }
     }
 
     /// A counted ref, and whether the hold is a new one.
@@ -77,24 +75,20 @@ impl Lease {
         holds.borrowed.remove(&id);
         let count = holds.counts.entry(id).or_default();
         count.refs += 1;
-        (self.new_ref(id, true, None), !mem::replace(&mut count.is_held, true))
+        (self.new_ref(id, true), !mem::replace(&mut count.is_held, true))
     }
 
     /// A ref that shares the hold on its object if there is one, and takes none.
     pub fn share(self: &Arc<Self>, id: ObjectId) -> Ref {
         if !self.birthplace.is_here() {
-            return self.new_ref(id, false, None);
+            return self.new_ref(id, false);
         }
         let mut holds = self.holds.lock();
         if !holds.counts.contains_key(&id) {
             holds.borrowed.insert(id);
         }
         holds.counts.entry(id).or_default().refs += 1;
-        self.new_ref(id, true, None)
-    }
-
-    pub fn of_kept(self: &Arc<Self>, id: ObjectId, spec: Arc<Spec>) -> Ref {
-        self.new_ref(id, false, Some(spec))
+        self.new_ref(id, true)
     }
 
     /// One more to each object that a worker has any ref to.
@@ -164,7 +158,7 @@ impl Ref {
 
 impl Clone for Ref {
     fn clone(&self) -> Self {
-        self.kept.clone().map_or_else(|| self.lease.share(self.id), |spec| self.lease.of_kept(self.id, spec))
+        self.lease.share(self.id)
     }
 }
 

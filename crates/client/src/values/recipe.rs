@@ -2,7 +2,6 @@
 
 use upwell_protocol::session::CallSite;
 use upwell_protocol::{ActorOptions, CallerId, Demand, Digest, Extras, Flow, Kind, ObjectId, Spec, TaskId, codec};
-use upwell_scheduler::Newborn;
 use upwell_session::Program;
 
 use super::digest::Hash;
@@ -84,14 +83,6 @@ impl Recipe {
 
     pub fn is_actor(&self) -> bool {
         matches!(self.kind, Kind::Actor(..))
-    }
-
-    pub(crate) fn is_declared_task(&self) -> bool {
-        self.deterministic && matches!(self.kind, Kind::Task(_))
-    }
-
-    pub(crate) fn newborn<'a>(&'a self, id: TaskId, parent: TaskId, args: &'a [u8]) -> Option<Newborn<'a>> {
-        Some(Newborn { id, parent, seed: self.digest, code: self.target.as_ref()?.id(), kind: &self.kind, args })
     }
 
     pub(crate) fn digest(&self, args: Digest, needs: &[ObjectId]) -> Digest {

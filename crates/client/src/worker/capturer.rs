@@ -122,7 +122,7 @@ impl Capturer<'_> {
         state.session.inputs.resume_at(step, cursor).map_err(|_| Error::BadPayload)?;
         state.speak().tell(None, Op::Restored);
         drop(state);
-        let Some(Order::Run(run, _)) = Worker(self.0).next_order(host, None)? else { return Ok(None) };
+        let Order::Run(run, _) = Worker(self.0).next_order(host)? else { return Ok(None) };
         author.contexts.set(Context { open_batches, ..author.contexts.get() });
         Ok((run.spec.id == step).then_some(run))
     }

@@ -2,7 +2,6 @@
 
 mod bearing;
 pub mod capturer;
-pub mod children;
 pub mod effort;
 pub mod last_words;
 mod long_steps;
@@ -11,15 +10,13 @@ pub mod performer;
 pub mod pool;
 mod vigil;
 
-use std::ops::ControlFlow;
+use std::mem;
 use std::time::{Duration, Instant};
-use std::{mem, thread};
 
 use upwell_protocol::session::{Finish, Op};
 use upwell_protocol::{Digest, Failure, INLINE_LIMIT_BYTES, Kind, Spec, codec};
 use upwell_session::Context;
 
-use self::pool::this_thread;
 use crate::state::State;
 use crate::threads::waiters::Want;
 use crate::transport::dial;
@@ -66,50 +63,36 @@ impl Worker<'_> {
         Session::new(dial::worker(socket)?).inspect(last_words::listen)
     }
 
-    /// `None` if the time runs out. A run becomes the calling thread's step. After finishing it, the thread must come
-    /// back here at least once, since idle threads do not take over the socket until it does.
-    pub fn next_order(self, host: &impl Host, timeout: Option<Duration>) -> Result<Option<Order>, Error> {
+    /// One thread takes all of a worker's orders. A run becomes its step.
+    pub fn next_order(self, host: &impl Host) -> Result<Order, Error> {
         loop {
-            if let ControlFlow::Break(order) = self.take_order(host, timeout)? {
+            if let Some(order) = self.take_order(host)? {
                 return Ok(order);
             }
         }
     }
 
-    /// As [`Worker::next_order`] with no timeout. An idle process makes no garbage, and so would never collect that in
-    /// which its tasks have left refs. So `collect` is called if it has been idle for a moment with such refs.
-    pub fn await_order(self, host: &impl Host, collect: impl Fn()) -> Result<Option<Order>, Error> {
+    /// As [`Worker::next_order`]. An idle process makes no garbage, and so would never collect that in which its tasks
+    /// have left refs. So `collect` is called if it has been idle for a moment with such refs.
+    pub fn await_order(self, host: &impl Host, collect: impl Fn()) -> Result<Order, Error> {
         if self.0.lease.has_inherited() {
-            if let order @ Some(_) = self.next_order(host, Some(SWEEP_DELAY))? {
-                return Ok(order);
-            }
-            if self.0.lease.begin_sweep() {
+            let until = Some(Instant::now() + SWEEP_DELAY);
+            let is_idle = !self.0.author.exchange.wait(host, Want::Order, until)?.is_met(Want::Order);
+            if is_idle && self.0.lease.begin_sweep() {
                 collect();
             }
         }
-        self.next_order(host, None)
+        self.next_order(host)
     }
 
-    /// Continues if the order was a step that has been withdrawn.
-    fn take_order(self, host: &impl Host, timeout: Option<Duration>) -> Result<ControlFlow<Option<Order>>, Error> {
+    /// `None` if the order was a step that has been withdrawn.
+    fn take_order(self, host: &impl Host) -> Result<Option<Order>, Error> {
         let author = &self.0.author;
-        let me = thread::current().id();
-        let mut state = author.exchange.open()?;
-        state.pool.begin_idling();
-        if !state.is_met(Want::Order, me) {
-            // No other thread could take over from an actor's.
-            let timeout = timeout.filter(|_| !state.pool.is_actor_thread(me));
-            drop(state);
-            let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-            let waited = author.exchange.wait(host, Want::Order, deadline);
-            state = waited.inspect_err(|_| author.exchange.state().pool.end_idling())?;
-        }
+        drop(author.exchange.open()?);
+        let mut state = author.exchange.wait(host, Want::Order, None)?;
         let State { session, pool, .. } = &mut *state;
-        pool.end_idling();
-        let Some(order) = session.work().next_order().filter(|_| pool.serves(me)) else {
-            return Ok(ControlFlow::Break(None));
-        };
-        pool.handle_order(me, order);
+        let order = session.work().next_order().expect("it was waited for");
+        pool.handle_order(order);
         if let Some(spec) = order.spec().filter(|spec| matches!(spec.kind, Kind::Actor(..))) {
             self.0.lease.become_actor(spec.id.actor().object());
         }
@@ -118,11 +101,11 @@ impl Worker<'_> {
         if is_undeclared && let Some(delay) = state.pool.long_steps.handle_step(now) {
             author.exchange.alarm.ring_within(delay);
         }
-        let Some(order) = state.session.take_order(now, this_thread()) else { return Ok(ControlFlow::Continue(())) };
+        let Some(order) = state.session.take_order(now) else { return Ok(None) };
         if let Order::Run(run, _) = &order {
             author.contexts.set(Context::of(run.spec.id));
         }
-        Ok(ControlFlow::Break(Some(order)))
+        Ok(Some(order))
     }
 
     /// Ends the thread's step. An actor's step is compared, on a replay, by `digest_of` or else by its results.
@@ -172,8 +155,7 @@ impl Worker<'_> {
             state.inherit_holds();
         }
         let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us, work_us };
-        let is_plain = results.iter().all(|result| result.as_ref().is_ok_and(|payload| payload.tag == 0));
-        state.speak().finish(now, own, finish, blobs, is_plain);
+        state.speak().finish(now, own, finish, blobs);
         author.contexts.set(Context::default());
         Ok(())
     }

@@ -29,19 +29,6 @@ impl Performer<'_> {
         Ok(step.is_some_and(|step| state.session.work().is_cancelled(step)))
     }
 
-    /// The thread that took this task, while it is running that and not a child of it.
-    pub fn thread_of(self, task: TaskId) -> Result<Option<libc::pthread_t>, Error> {
-        Ok(self.0.author.exchange.open()?.session.work().thread_of(task).map(|thread| thread.0))
-    }
-
-    /// Has the step's open gets and waits fail with [`Error::Cancelled`]. Returns whether it had any.
-    pub fn interrupt_reads(self, step: TaskId) -> Result<bool, Error> {
-        let mut state = self.0.author.exchange.open()?;
-        let had_any = state.speak().interrupt_reads(step);
-        state.wake_satisfied();
-        Ok(had_any)
-    }
-
     /// Makes this the calling thread's step. That is how a concurrent actor's calls get to its other threads.
     pub fn act_for(self, step: Option<TaskId>) {
         self.0.author.contexts.set(Context { step, ..self.0.author.contexts.get() });

@@ -1,6 +1,4 @@
-use std::{sync::mpsc, thread};
-
-use upwell_client::{Error, Host, Inputs, Order, Outgoing, Plain, Session, Worker};
+use upwell_client::{Inputs, Order, Outgoing, Plain, Session, Worker};
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{Demand, Durability, Kind, Resources, Spec};
@@ -42,7 +40,7 @@ fn task(position: u64) -> Run {
 
 /// Carries out one order.
 fn serve<T>(session: &Session, body: impl FnOnce(Order) -> T) -> T {
-    let returned = body(Worker(session).next_order(&Plain, None).unwrap().unwrap());
+    let returned = body(Worker(session).next_order(&Plain).unwrap());
     Worker(session).finish(&Plain, &[Ok(Outgoing::plain(b"done"))], None, None).unwrap();
     returned
 }
@@ -78,58 +76,6 @@ fn a_replaying_step_takes_its_old_ids_until_its_history_ends() {
     assert_eq!(ids[..2], [object(7), object(8)]);
     assert_eq!(ids[2].task.caller, CALLER);
     assert!(digests[0] == digests[1] && digests[1] != digests[2]);
-}
-
-#[test]
-fn a_task_that_comes_while_another_is_blocked_gets_a_thread() {
-    struct Hiring(mpsc::Sender<()>);
-    impl Host for Hiring {
-        fn start_thread(&self) -> Result<(), Error> {
-            self.0.send(()).map_err(|error| Error::Interrupted(error.into()))
-        }
-    }
-
-    let (_node, session, mut wire) = start();
-    let (hire, hired) = mpsc::channel();
-    wire.reply(Reply::Run(task(1)));
-    let parent = || serve(&session, |_| session.get(&Hiring(hire), &[object(2)], None).unwrap());
-    together(parent, || {
-        let get = wire.request();
-        wire.reply(Reply::Run(task(2)));
-        hired.recv_timeout(PATIENCE).unwrap();
-        thread::scope(|scope| _ = scope.spawn(|| serve(&session, drop)));
-        assert_eq!(wire.request().within, Some(object(2).task));
-        wire.reply(Reply::Values { number: get.number, values: vec![plain(b"")] });
-        assert_eq!(wire.request().within, Some(object(1).task));
-    });
-    assert!(hired.try_recv().is_err());
-}
-
-#[test]
-fn idle_threads_between_them_take_every_task_and_leave_when_the_node_does() {
-    let (_node, session, mut wire) = start();
-    let idler = || {
-        while Worker(&session).next_order(&Plain, None).is_ok() {
-            get(&session, object(0));
-            Worker(&session).finish(&Plain, &[], None, None).unwrap();
-        }
-    };
-    together(
-        || thread::scope(|scope| (0..3).for_each(|_| _ = scope.spawn(idler))),
-        move || {
-            for round in 1..2_000 {
-                let mut gets = [0, 1].map(|second| {
-                    wire.reply(Reply::Run(task(2 * round + second)));
-                    wire.request()
-                });
-                gets.rotate_left(round as usize % 2);
-                for get in gets {
-                    wire.reply(Reply::Values { number: get.number, values: vec![plain(b"")] });
-                    assert_eq!(wire.request().within, get.within);
-                }
-            }
-        },
-    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use upwell_protocol::session::Branch;
 use upwell_protocol::{CallerId, Digest, Epoch, Lsn, ObjectId, ShardId, TaskId, Value};
-use upwell_store::tables::{By, Channel, MoveReason, Place, Record, Slot, StepId, Tables};
+use upwell_store::tables::{By, Channel, MoveReason, Record, Slot, StepId, Tables};
 
 use super::program::{self, ACTOR, DRIVER, DRIVER_CALLS, TASK, TASK_CALLS, TASK_STEP};
 use super::shard::{Panicked, Shard};
@@ -266,7 +266,7 @@ impl World {
         // A worker's ID differs with each failover, so a call that was lost never shares an ID with its replacement.
         let caller = CallerId { shard: id(at), epoch: Epoch(self.left.failovers.into()), serial: 1 };
         let spec = program::call(TaskId { caller, position: position.into() }, TASK_CALLS + position);
-        let slot = Some(Slot { place: Place::Branch(Branch::MAIN), question: Digest([position; 16]), site: None });
+        let slot = Some(Slot { branch: Branch::MAIN, question: Digest([position; 16]), site: None });
         self.shards[at].commit(&Record::Submit { by: By::Step { step: TASK_STEP, slot }, spec: spec.into() })
     }
 

@@ -179,7 +179,6 @@ impl Shard {
             }
             Effect::Returned(task) => executor.staffing.local.handle_result(cx.now, task),
             Effect::PassedOn(task) => executor.staffing.local.handle_passed_on(task),
-            Effect::Ready(job) if executor.adopted.remove(&job) => {}
             Effect::Ready(job) => {
                 if self.intake.admit(cx.now, job) {
                     self.place(cx, job);

@@ -78,10 +78,9 @@ pub struct Account {
 /// Since this life began.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
-    /// Finished here, but for kept children.
+    /// Finished here.
     pub tasks: u64,
     pub calls: u64,
-    pub kept: u64,
     pub errors: u64,
     pub crashes: u64,
     /// Living copies that the shards led here have lost: for being slow, or to make way for better placed ones.
@@ -177,7 +176,6 @@ pub enum Remark {
 /// Work that the node does not see, or sees too late to time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    pub kept: u64,
     pub direct_overhead: Histogram,
 }
 

@@ -14,20 +14,20 @@ pub fn reclaim_generators(py: Python) -> PyResult<()> {
     UNWATCHED.get().map_or(Ok(()), |guard| guard.get().ensure(py))
 }
 
-/// The tasks of a process share its global generators, so each has its own state put in before it draws.
+/// Has a global generator seeded before a task first draws from it, and again when a replay has caught up.
 #[pyclass(frozen, module = "upwell._native")]
 pub struct GeneratorGuard {
-    /// Puts in the state of the thread's step, having called `mark`.
+    /// Seeds it if that is due, having called `mark`.
     claim: Py<PyAny>,
-    /// The generator's own, if this is to be used in its place.
-    lock: Option<Py<PyAny>>,
+    /// Is held for each claim, and for each draw that takes this as its lock. It is re-entrant.
+    lock: Py<PyAny>,
     claimed_in: AtomicU64,
 }
 
 #[pymethods]
 impl GeneratorGuard {
     #[new]
-    fn new(claim: Py<PyAny>, lock: Option<Py<PyAny>>) -> Self {
+    fn new(claim: Py<PyAny>, lock: Py<PyAny>) -> Self {
         GeneratorGuard { claim, lock, claimed_in: AtomicU64::new(0) }
     }
 
@@ -52,12 +52,12 @@ impl GeneratorGuard {
     }
 
     fn __enter__(&self, py: Python) -> PyResult<()> {
-        self.ensure(py)?;
-        self.lock.iter().try_for_each(|lock| lock.call_method0(py, intern!(py, "acquire")).map(drop))
+        self.lock.call_method0(py, intern!(py, "acquire"))?;
+        self.ensure(py).inspect_err(|_| _ = self.lock.call_method0(py, intern!(py, "release")))
     }
 
     fn __exit__(&self, py: Python, _kind: &Bound<PyAny>, _error: &Bound<PyAny>, _trace: &Bound<PyAny>) -> PyResult<()> {
-        self.lock.iter().try_for_each(|lock| lock.call_method0(py, intern!(py, "release")).map(drop))
+        self.lock.call_method0(py, intern!(py, "release")).map(drop)
     }
 }
 

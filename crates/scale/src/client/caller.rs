@@ -40,7 +40,7 @@ impl Caller {
     pub fn new(socket: SessionId, role: session::Role) -> Self {
         let id = CallerId { shard: Default::default(), epoch: Default::default(), serial: 0 };
         let (clock, ends, core, code, attachments, unsent) = Default::default();
-        let session = Session::new(id, role, true, |_, args| digest_of(args));
+        let session = Session::new(id, role, true);
         Caller { session, socket, clock, ends, core, code, attachments, unsent }
     }
 

@@ -2,7 +2,6 @@
 
 mod caller;
 mod channel;
-mod children;
 mod port;
 mod process;
 mod thread;

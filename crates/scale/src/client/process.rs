@@ -1,10 +1,10 @@
-//! A driver with its script, or a worker with some tasks or one actor.
+//! A driver with its script, or a worker with a task or an actor.
 
 use std::collections::VecDeque;
 
 use upwell_protocol::session::{Finish, Op, Reply, Run};
 use upwell_protocol::{Kind, SessionId, Time, Value, codec};
-use upwell_session::{self as session, Answer, ChannelId, Order, Role, Signal, ThreadToken};
+use upwell_session::{self as session, Answer, ChannelId, Order, Role, Signal};
 
 use super::caller::{Caller, digest_of};
 use super::thread::Thread;
@@ -86,9 +86,9 @@ impl Process {
                     let thread = self.threads.swap_remove(index);
                     self.finish(thread, result, cx);
                 }
-            } else if !session.work().next_order().is_some_and(|order| order.is_task() || self.threads.is_empty()) {
+            } else if !self.threads.is_empty() || session.work().next_order().is_none() {
                 break;
-            } else if let Some(order) = session.take_order(*clock, ThreadToken::default()) {
+            } else if let Some(order) = session.take_order(*clock) {
                 self.obey(order, cx);
             }
         }
@@ -146,7 +146,7 @@ impl Process {
         let took_us = (self.caller.clock - thread.began).as_micros() as u32;
         let (finish, blobs) =
             (Finish { results, digest, checkpoint, took_us, work_us: took_us }, self.caller.take_blobs());
-        self.caller.session.finish(self.caller.clock, spec.id, finish, blobs, true);
+        self.caller.session.finish(self.caller.clock, spec.id, finish, blobs);
     }
 
     fn checkpoint(&mut self, cx: &mut Context) -> Option<Value> {

@@ -10,8 +10,7 @@ use upwell_session::{
 };
 
 use super::caller::{Caller, digest_of};
-use super::children::{self, Children};
-use super::port::{Made, Order, Port, Want, Watch};
+use super::port::{Made, Port, Want, Watch};
 use super::{Datum, unpack};
 use crate::machine::{Context, Event};
 use crate::programs::Program;
@@ -42,9 +41,6 @@ pub struct Thread {
     /// What the session must hear before that can go on.
     want: Option<session::Want>,
     watches: Map<Ticket, Watch>,
-    children: Children,
-    /// Those of kept children that have yet to run.
-    unstarted: Vec<Watch>,
     /// What is left of a computation that is waiting for its next time slice.
     to_compute: Duration,
 }
@@ -61,8 +57,6 @@ impl Thread {
             port,
             awaited: Awaited::Nothing,
             watches: Map::default(),
-            children: Children::default(),
-            unstarted: Vec::new(),
             to_compute: Duration::ZERO,
             want: None,
         }
@@ -126,14 +120,10 @@ impl Thread {
     }
 
     fn serve(&mut self, want: Want, caller: &mut Caller, cx: &mut Context) -> Awaited {
-        let is_catching_up = matches!(want, Want::SleepUntil(time) if time <= caller.clock);
-        if !is_catching_up && !matches!(want, Want::Submit(_) | Want::Watch(_)) {
-            for watch in std::mem::take(&mut self.unstarted) {
-                self.watch(watch, caller, cx);
-            }
-        }
         match want {
-            Want::Submit(order) => return self.order(order, caller, cx),
+            Want::Submit(order) => {
+                return self.submit(caller.spec(order, caller.session.program_for(self.context), cx), caller);
+            }
             Want::Lookup(name) => {
                 return self.submit(caller.lookup(name, caller.session.program_for(self.context)), caller);
             }
@@ -154,7 +144,6 @@ impl Thread {
                     false,
                 ));
             }
-            Want::Watch(watch) if caller.session.is_waiting_child(watch.object.task) => self.unstarted.push(watch),
             Want::Watch(watch) => self.watch(watch, caller, cx),
             Want::Join if self.watches.is_empty() => {}
             Want::Join => return Awaited::Watches,
@@ -173,14 +162,9 @@ impl Thread {
     }
 
     fn watch(&mut self, watch: Watch, caller: &mut Caller, cx: &mut Context) {
-        match children::run(watch.object, caller, cx) {
-            Some(found) => watch.end(caller.clock, found, cx.meter),
-            None => {
-                let get = Question::new(caller.clock, &mut caller.session, None, Op::Get(vec![watch.object]));
-                self.watches.insert(get.detach(&mut caller.session), watch);
-                caller.carry_out(cx);
-            }
-        }
+        let get = Question::new(caller.clock, &mut caller.session, None, Op::Get(vec![watch.object]));
+        self.watches.insert(get.detach(&mut caller.session), watch);
+        caller.carry_out(cx);
     }
 
     /// Does nothing unless the watch is this thread's.
@@ -204,19 +188,9 @@ impl Thread {
         Awaited::Alarm
     }
 
-    fn order(&mut self, order: Order, caller: &mut Caller, cx: &mut Context) -> Awaited {
-        let may_keep = !cx.shape.work.keep_none && order.function.computation(&cx.shape.work).is_some();
-        let spec = caller.spec(order, caller.session.program_for(self.context), cx);
-        if !may_keep || !self.children.keep(self.context, &spec, caller, cx) {
-            return self.submit(spec, caller);
-        }
-        self.port.exchange().made = Made { id: Some(spec.id), is_new: true };
-        Awaited::Nothing
-    }
-
     fn submit(&mut self, spec: Spec, caller: &mut Caller) -> Awaited {
         let (id, digest) = (spec.id, digest_of(&spec.args));
-        self.propose(id, Op::Submit { spec: Arc::new(spec), digest, site: None, child: None }, caller)
+        self.propose(id, Op::Submit { spec: Arc::new(spec), digest, site: None }, caller)
     }
 
     fn propose(&mut self, id: TaskId, op: Op, caller: &mut Caller) -> Awaited {

@@ -103,7 +103,7 @@ impl Local {
         while self.queues.get(&key).is_some_and(should_leave)
             && (tasks.len() < parcel || self.helpers.has_room(helper, &key.0))
         {
-            self.overflow.note_passed(self.queues[&key].run_time);
+            self.overflow.note_passed();
             let task = self.pop(&key, End::Shallowest)?;
             self.helpers.note_departure(now, task, helper, &want);
             tasks.push(task);

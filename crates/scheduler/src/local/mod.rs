@@ -1,5 +1,6 @@
 //! One node's resources, and the jobs that wait for them.
 
+mod blocked;
 mod flow;
 mod helpers;
 mod overflow;
@@ -11,11 +12,12 @@ use std::collections::BTreeMap;
 
 use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want};
 
+use self::blocked::Blocked;
 use self::helpers::Helpers;
 use self::overflow::OverflowMeter;
 use self::queue::{Arrival, End, Queue};
 use crate::RunTime;
-use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME, LONGEST_USUAL, MOST_KEPT_WORK};
+use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME};
 use crate::gpus::Gpus;
 
 /// Jobs that have been passed on twice stay, unless none has started for this long.
@@ -48,6 +50,7 @@ pub struct Local {
     load: Load,
     gpus: Gpus,
     queues: BTreeMap<(Shape, Mobility), Queue>,
+    blocked: Blocked,
     next_starved_turn: Time,
     costs: Costs,
     overflow: OverflowMeter,
@@ -59,9 +62,10 @@ pub struct Local {
 impl Local {
     pub fn new(total: Resources) -> Self {
         let gpus = Gpus::new(total.gpus());
+        let blocked = Blocked::new((total.cpu / UNIT).max(0) as u32);
         let load = Load { free: total.clone(), capacity: total, ..Load::default() };
         let (queues, next_starved_turn, costs, overflow, helpers, last_run_time) = Default::default();
-        Local { load, gpus, queues, next_starved_turn, costs, overflow, helpers, last_run_time }
+        Local { load, gpus, queues, blocked, next_starved_turn, costs, overflow, helpers, last_run_time }
     }
 
     pub fn load(&self) -> &Load {
@@ -80,18 +84,6 @@ impl Local {
     /// Those that actors do not hold, or else one.
     fn task_cores(&self) -> u32 {
         (self.load.capacity.cpu / UNIT).max(1) as u32
-    }
-
-    /// How much work a worker may keep to itself, if tasks that take this long are worth keeping at all. Where tasks
-    /// have only one core, one that is submitted can start no sooner than its parent would reach it, except by a move.
-    pub fn allowance(&self, takes: Duration) -> Option<Duration> {
-        let allowance = if self.task_cores() == 1 { self.costs.move_time() } else { MOST_KEPT_WORK };
-        // Kept children take CPU that the node cannot pass on, and that its producers need to keep their pace.
-        (takes <= allowance.min(LONGEST_USUAL)).then_some(if self.overflow.is_heavy() {
-            Duration::ZERO
-        } else {
-            allowance
-        })
     }
 
     /// Whether jobs are waiting that take less time than a letter does.
@@ -151,8 +143,16 @@ impl Local {
             Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
         };
         let has_gpus = |shape: &Shape| self.gpus.has_room_for(shape.terms.seat, shape.gpus());
-        let mut startable = self.queues.iter().filter(|(key, _)| fits(key) && has_gpus(&key.0)).peekable();
-        let first = startable.peek()?.0;
+        let mut startable = self.queues.iter().filter(|(key, _)| fits(key) && has_gpus(&key.0));
+        self.blocked.poll(now);
+        let is_held_back = |key: &(Shape, Mobility), end| {
+            key.0.class == Class::Task && self.blocked.holds_back(self.queues[key].depth_at(end))
+        };
+        let Some((first, _)) = startable.clone().find(|(key, _)| !is_held_back(key, End::Deepest)) else {
+            let depth = startable.next()?.1.depth_at(End::Deepest);
+            self.blocked.note_held(now, depth);
+            return None;
+        };
         let is_starved = |((shape, _), queue): &(&(Shape, Mobility), &Queue)| {
             now - queue.shallowest_since() >= STARVATION && shape.terms.priority == first.0.terms.priority
         };
@@ -167,7 +167,10 @@ impl Local {
         let (key, end) = starved.map_or((first, End::Deepest), |(key, _)| (key, End::Shallowest));
         let key = key.clone();
         if end == End::Shallowest {
-            self.next_starved_turn = now + STARVED_TURN_GAP;
+            let gap = if is_held_back(&key, end) { self.blocked.patience() } else { STARVED_TURN_GAP };
+            self.next_starved_turn = now + gap;
+        } else if key.0.class == Class::Task {
+            self.blocked.note_started(self.queues[&key].depth_at(end));
         }
         self.queues.get_mut(&key)?.served_at = now;
         let job = self.pop(&key, end)?;
@@ -248,17 +251,24 @@ impl Local {
         }
     }
 
+    /// When a task that is held back, because so many are blocked, may start after all.
+    pub fn deadline(&self) -> Option<Time> {
+        self.blocked.deadline()
+    }
+
     /// A blocked task lends out its CPU.
-    pub fn block(&mut self, taken: &Shape) {
+    pub fn block(&mut self, taken: &Shape, depth: u16) {
+        self.blocked.add(depth);
         self.lend(taken, 1);
     }
 
     /// It takes the CPU back at once, even if that overcommits the node: it has done part of its work already.
-    pub fn unblock(&mut self, taken: &Shape) {
+    pub fn unblock(&mut self, taken: &Shape, depth: u16) {
+        self.blocked.remove(depth);
         self.lend(taken, -1);
     }
 
-    fn lend(&mut self, taken: &Shape, sign: i64) {
+    pub fn lend(&mut self, taken: &Shape, sign: i64) {
         self.load.free.cpu += sign * taken.resources.cpu;
         for name in taken.terms.seat.iter().flat_map(|seat| seat.names("CPU")) {
             if let Some(amount) = taken.resources.other.get(&name) {
@@ -321,7 +331,7 @@ impl Local {
             .filter(|(key, queue, _)| key.0 == want.shape && (!want.may_queue || self.may_queue(key, queue)));
         let key = alike.find(|((_, mobility), queue, at)| is_willing(*mobility, queue, *at))?.0.clone();
         drop(alike);
-        self.overflow.note_passed(self.queues[&key].run_time);
+        self.overflow.note_passed();
         self.pop(&key, End::Shallowest)
     }
 

@@ -9,17 +9,13 @@ const LASTING_PERIODS: u32 = 3;
 const LEAST_PASSED: u32 = 16;
 /// A node that passes on less than one task for this many that it starts is nearly keeping up.
 const MOST_STARTED_PER_PASSED: u32 = 8;
-/// Overflow is heavy if it comes to half a core.
-const HEAVY_WORK: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct OverflowMeter {
     ends_at: Time,
     started: u32,
     passed: u32,
-    passed_work: Duration,
     overflowing: Streak,
-    heavy: Streak,
 }
 
 /// Periods in which something held. Once it lasts, a quiet one or two may only mean that the node was held up.
@@ -50,9 +46,8 @@ impl OverflowMeter {
         self.started = self.started.saturating_add(1);
     }
 
-    pub fn note_passed(&mut self, run_time: Duration) {
+    pub fn note_passed(&mut self) {
         self.passed += 1;
-        self.passed_work += run_time;
     }
 
     pub fn poll(&mut self, now: Time) {
@@ -62,8 +57,7 @@ impl OverflowMeter {
         let overflowed =
             now < self.ends_at + PERIOD && self.passed >= LEAST_PASSED.max(self.started / MOST_STARTED_PER_PASSED);
         self.overflowing.note(now, overflowed);
-        self.heavy.note(now, overflowed && self.passed_work >= HEAVY_WORK);
-        (self.ends_at, self.started, self.passed, self.passed_work) = (now + PERIOD, 0, 0, Duration::ZERO);
+        (self.ends_at, self.started, self.passed) = (now + PERIOD, 0, 0);
     }
 
     /// Credit is worth remembering from the first period on, so that there are helpers by the time that they are needed.
@@ -73,9 +67,5 @@ impl OverflowMeter {
 
     pub fn is_lasting(&self) -> bool {
         self.overflowing.lasts()
-    }
-
-    pub fn is_heavy(&self) -> bool {
-        self.heavy.lasts()
     }
 }

@@ -134,6 +134,14 @@ impl Queue {
         self.levels.values().next_back().expect("an empty queue is removed")[0].0
     }
 
+    pub fn depth_at(&self, end: End) -> u16 {
+        let level = match end {
+            End::Shallowest => self.levels.first_key_value(),
+            End::Deepest => self.levels.last_key_value(),
+        };
+        *level.expect("an empty queue is removed").0
+    }
+
     pub fn pop(&mut self, end: End) -> TaskId {
         let level = match end {
             End::Shallowest => self.levels.first_entry(),

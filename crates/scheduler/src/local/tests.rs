@@ -225,3 +225,30 @@ fn a_nodes_own_brief_tasks_go_ahead_of_a_parcel() {
     local.push(Time(0), job(1), one_cpu(Class::Task), 0, Mobility::Free, BRIEF_TASK);
     assert_eq!(local.start(Time(0)).unwrap().0, job(1));
 }
+
+/// Starts all that can start, and has each block at once.
+fn start_and_block(local: &mut Local, now: Time, depth: u16) -> usize {
+    std::iter::from_fn(|| local.start(now).map(|(_, taken)| local.block(&taken, depth))).count()
+}
+
+#[test]
+fn a_crowd_of_blocked_tasks_holds_back_its_like_but_not_its_children() {
+    let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+    (0..10_000).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    assert!((2..100).contains(&start_and_block(&mut local, Time(0), 0)));
+    local.push(Time(0), job(10_000), shape, 1, Mobility::Pinned, LEAST_MOVE_TIME);
+    assert_eq!(local.start(Time(0)).unwrap().0, job(10_000));
+}
+
+#[test]
+fn tasks_that_all_wait_for_each_other_all_start_in_the_end() {
+    let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+    (0..1000).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    let (mut started, mut now) = (start_and_block(&mut local, Time(0), 0), Time(0));
+    while let Some(at) = local.deadline() {
+        now = at;
+        started += start_and_block(&mut local, now, 0);
+    }
+    assert_eq!(started, 1000);
+    assert!(now - Time(0) < Duration::from_secs(60), "{now:?}");
+}

@@ -52,8 +52,7 @@ pub fn submission_digest(seed: Digest, args: &[u8]) -> Digest {
 impl Caller {
     pub fn new(id: CallerId, role: Role, saves: bool, pipe: Pipe, cx: &Context) -> Self {
         let (receipts, interrupted, code, attachments, ends, strays, write_by) = Default::default();
-        let (session, pipe, wiretap) =
-            (Session::new(id, role, saves, submission_digest), Some(pipe), Wiretap::new(id, cx));
+        let (session, pipe, wiretap) = (Session::new(id, role, saves), Some(pipe), Wiretap::new(id, cx));
         Caller { session, pipe, wiretap, receipts, interrupted, code, attachments, ends, strays, write_by }
     }
 

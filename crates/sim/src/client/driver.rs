@@ -196,7 +196,6 @@ impl Driver {
             Pause::Blocked(None) => {}
             Pause::Blocked(Some(until)) => cx.agenda.add(until, Event::Driver(self.id, DriverEvent::Alarm)),
             Pause::Computing(time) => cx.after(time, Event::Driver(self.id, DriverEvent::Computed)),
-            Pause::Minding(_) => unreachable!("only a task keeps children"),
             Pause::Done | Pause::Crashed => self.leave(true, cx),
         }
     }

@@ -1,7 +1,7 @@
 //! Makes the spec that an instruction calls for, and the oracle's record of where it came from.
 
 use bytes::Bytes;
-use upwell_protocol::{Digest, Extras, Kind, Spec, TaskId};
+use upwell_protocol::{Extras, Kind, Spec, TaskId};
 use upwell_session::Program;
 
 use super::caller::{Caller, padded, submission_digest};
@@ -22,8 +22,6 @@ pub struct Submitter {
 pub struct Submission {
     pub spec: Spec,
     pub origin: Origin,
-    /// The digest of all but its arguments.
-    pub seed: Digest,
 }
 
 impl Submitter {
@@ -61,7 +59,7 @@ impl Submitter {
         let origin =
             Origin { step, instruction, digest: submission_digest(seed, &args), token, function: Some(function) };
         let spec = Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, runs_ahead, extras };
-        Some(Submission { spec, origin, seed })
+        Some(Submission { spec, origin })
     }
 
     /// Something that the engine carries out by itself.

@@ -1,18 +1,14 @@
 //! The interpreter: one run of one function, on a driver or a worker.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::{Op, PutKind, Run};
 use upwell_protocol::{
-    ActorOptions, Cancel, Demand, Digest, Duration, Flow, Kind, Name, ObjectId, ShardId, Spec, TaskId, Time, UNIT,
-    Yield,
+    ActorOptions, Cancel, Demand, Duration, Flow, Kind, Name, ObjectId, ShardId, Spec, TaskId, Time, UNIT, Yield,
 };
-use upwell_scheduler::Newborn;
 use upwell_session::{
-    Confirmation, Get, Got, Made, Operation, Order, Progress, Proposal, Purpose, Question, ReadError, Session,
-    ThreadToken, Urgency, Wait, Want,
+    Confirmation, Get, Got, Made, Operation, Progress, Proposal, Purpose, Question, ReadError, Session, Urgency, Wait,
+    Want,
 };
 
 use super::caller::Caller;
@@ -33,8 +29,6 @@ pub enum Pause {
     /// Until it [`Thread::can_go_on`], or until this time.
     Blocked(Option<Time>),
     Computing(Duration),
-    /// Until this kept child has run.
-    Minding(Box<Order>),
     Crashed,
     Done,
 }
@@ -78,8 +72,6 @@ pub struct Thread {
     pub memory: Memory,
     pub reader: Reader,
     yielded: Vec<Datum>,
-    /// Stands for its refs to kept children.
-    kept: Vec<Arc<Spec>>,
     context: upwell_session::Context,
     declared: bool,
     runs_ahead: bool,
@@ -95,14 +87,13 @@ pub struct Thread {
 
 impl Thread {
     pub fn script(function: FunctionId, memory: Memory, runs_ahead: bool) -> Self {
-        let (reader, yielded, kept, context, declared, owed, implied, wish, next, awaited, want) = Default::default();
+        let (reader, yielded, context, declared, owed, implied, wish, next, awaited, want) = Default::default();
         Thread {
             function,
             memory,
             runs_ahead,
             reader,
             yielded,
-            kept,
             context,
             declared,
             owed,
@@ -347,7 +338,7 @@ impl Thread {
 
             Instruction::Get(slots) => {
                 let objects = memory.objects(slots);
-                return self.get(objects, caller, cx);
+                self.begin_get(objects, false);
             }
             Instruction::Open(slot) | Instruction::Next(slot) => match memory.slots[*slot] {
                 Some(object) => self.begin_get(vec![object], true),
@@ -398,16 +389,6 @@ impl Thread {
         self.awaited = Some(Awaited::Room(Question::new(cx.now(), session, within, Op::AwaitRoom { below })));
     }
 
-    fn get(&mut self, objects: Vec<ObjectId>, caller: &mut Caller, cx: &Context) -> Option<Pause> {
-        let wanted = &mut objects.iter().copied();
-        let Some(child) = caller.session.start_child(cx.now(), self.context, ThreadToken::default(), wanted) else {
-            self.begin_get(objects, false);
-            return None;
-        };
-        (self.next, self.awaited) = (self.next - 1, Some(Awaited::Computation));
-        Some(Pause::Minding(child.into()))
-    }
-
     fn begin_get(&mut self, objects: Vec<ObjectId>, opens: bool) {
         self.awaited = Some(Awaited::Get { get: Get::new(self.context, objects.clone(), None), objects, opens });
     }
@@ -449,23 +430,10 @@ impl Thread {
         let creates = returns as usize + usize::from(matches!(kind, Some(Kind::Actor(..))) || is_stream);
         let submission =
             kind.and_then(|kind| self.submitter(caller).invoke(kind, call, returns, &mut self.memory, caller, cx));
-        let Some(Submission { spec, origin, seed }) = submission else {
+        let Some(Submission { spec, origin }) = submission else {
             return self.memory.slots.extend(std::iter::repeat_n(None, creates));
         };
-        match self.keep(&spec, seed, caller, cx) {
-            Some(shared) => {
-                self.memory.slots.extend(spec.results().map(Some));
-                self.kept.push(shared);
-                cx.oracle.submitted(spec, origin);
-            }
-            None => self.submit(spec, origin, caller, cx),
-        }
-    }
-
-    fn keep(&self, spec: &Spec, seed: Digest, caller: &mut Caller, cx: &Context) -> Option<Arc<Spec>> {
-        let parent = caller.session.parent_for(self.context)?.id;
-        let child = Newborn { id: spec.id, parent, seed, code: spec.code()?, kind: &spec.kind, args: &spec.args };
-        caller.session.keep(cx.agenda.now(), child, || Spec { args: Bytes::new(), ..spec.clone() })
+        self.submit(spec, origin, caller, cx);
     }
 
     fn order(&mut self, kind: Kind, caller: &mut Caller, cx: &mut Context) {
@@ -478,7 +446,7 @@ impl Thread {
         let creates = handle.into_iter().chain(spec.results()).chain(spec.stream().map(|_| spec.id.link(0))).collect();
         let (id, digest, site) = (spec.id, origin.digest, origin.site(&spec));
         cx.oracle.submitted(spec.clone(), origin);
-        self.propose(Op::Submit { spec: spec.into(), digest, site, child: None }, id, creates, caller, cx);
+        self.propose(Op::Submit { spec: spec.into(), digest, site }, id, creates, caller, cx);
     }
 
     fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {

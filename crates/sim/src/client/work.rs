@@ -1,7 +1,7 @@
 //! What a worker has in hand: it carries out orders, and works out what each step's results are.
 
 use upwell_protocol::session::{Finish, Op, Run};
-use upwell_protocol::{CallerId, Failure, Kind, NodeId, Spec, TaskId, Time, Value, codec};
+use upwell_protocol::{CallerId, Failure, Kind, NodeId, Spec, Time, Value, codec};
 use upwell_session::{Delivery, Order};
 
 use super::caller::Caller;
@@ -36,8 +36,6 @@ pub struct Step {
     /// The failure among its needed values, if there is one. It then ends with that, without running.
     pub doom: Option<Failure>,
     pub is_runnable: bool,
-    /// The step that kept it, and is waiting for it.
-    pub parent: Option<TaskId>,
 }
 
 impl Work {
@@ -56,19 +54,18 @@ impl Work {
         }
     }
 
-    /// A kept child has a `parent`.
-    pub fn obey(&mut self, order: Order, parent: Option<TaskId>, life: Life, cx: &mut Context) {
+    pub fn obey(&mut self, order: Order, life: Life, cx: &mut Context) {
         match order {
             _ if self.is_giving_way => {}
             Order::Run(run, _) if let Some(midway) = self.midway.take_if(|it| it.spec.id == run.spec.id) => {
-                self.begin(Run { spec: midway.spec.into(), ..run }, None, Err(midway.frame), life, cx)
+                self.begin(Run { spec: midway.spec.into(), ..run }, Err(midway.frame), life, cx)
             }
             _ if self.midway.is_some() => self.give_way(Op::Outdated),
             Order::Run(run, values) => {
                 if self.caller.session.work().is_concurrent() && run.spec.callee().is_some() {
                     self.caller.session.announce(Some(run.spec.id));
                 }
-                self.begin(run, parent, Ok(&values), life, cx)
+                self.begin(run, Ok(&values), life, cx)
             }
             Order::Restore { spec, checkpoint, has_fallback, .. } => {
                 self.program_ahead = spec.program_ahead();
@@ -126,14 +123,7 @@ impl Work {
     }
 
     /// It begins with the values that it needs, or else from a savepoint.
-    fn begin(
-        &mut self,
-        run: Run,
-        parent: Option<TaskId>,
-        start: Result<&[Delivery], Frame>,
-        life: Life,
-        cx: &mut Context,
-    ) {
+    fn begin(&mut self, run: Run, start: Result<&[Delivery], Frame>, life: Life, cx: &mut Context) {
         let spec = &run.spec;
         let (Arguments { function, token, follows }, _) =
             codec::decode_first(&spec.args).expect("arguments are intact");
@@ -170,7 +160,7 @@ impl Work {
             }
         };
         let doom = outcomes.into_iter().find_map(Result::err);
-        self.steps.push(Step { run, token, began: cx.agenda.now(), thread, doom, is_runnable: true, parent });
+        self.steps.push(Step { run, token, began: cx.agenda.now(), thread, doom, is_runnable: true });
     }
 
     pub fn finish(&mut self, step: Step, cx: &mut Context) {
@@ -222,7 +212,7 @@ impl Work {
         let took_us = (cx.agenda.now() - began).as_micros() as u32;
         let finish = Finish { results, digest, checkpoint, took_us, work_us: took_us };
         let blobs = self.caller.take_blobs();
-        self.caller.session.finish(cx.now(), spec.id, finish, blobs, doom.is_none());
+        self.caller.session.finish(cx.now(), spec.id, finish, blobs);
     }
 
     fn checkpoint(&mut self, cx: &Context) -> Option<Value> {

@@ -1,8 +1,8 @@
-//! A worker process: some tasks stacked on each other, or one actor. It decides which of them runs next.
+//! A worker process: a task or an actor. It decides which of its steps runs next.
 
 use upwell_protocol::session::{Op, Reply};
 use upwell_protocol::{SessionId, TaskId, Time};
-use upwell_session::{ChannelId, Order, Role, Signal, ThreadToken};
+use upwell_session::{ChannelId, Order, Role, Signal};
 
 use super::caller::Caller;
 use super::pipe::{Delivery, Pipe, Upload};
@@ -76,6 +76,9 @@ impl Worker {
             {
                 cx.oracle.flag(Promise::Contract, format!("{:?} should not have been bundled", delivery.reply));
             }
+            if matches!(&delivery.reply, Reply::Run(run) if run.spec.callee().is_none() && !work.steps.is_empty()) {
+                cx.oracle.flag(Promise::Contract, format!("{:?} was sent to a worker that is busy", delivery.reply));
+            }
             if work.caller.hear(delivery, cx).is_err() {
                 return self.crash(cx);
             }
@@ -119,7 +122,7 @@ impl Worker {
             return true;
         }
         let is_free = work.steps.is_empty() || session.work().is_concurrent();
-        if !session.work().next_order().is_some_and(|order| is_free || order.is_task()) {
+        if !is_free || session.work().next_order().is_none() {
             // Otherwise what has been held back stays unwritten, for a crash to lose.
             if is_free {
                 work.captures.end(&mut work.caller, cx);
@@ -127,11 +130,11 @@ impl Worker {
             }
             return false;
         }
-        match session.take_order(cx.now(), ThreadToken::default()) {
+        match session.take_order(cx.now()) {
             // Or else its hook hangs.
             Some(Order::Farewell) if cx.rng.percent(70) => self.crash(cx),
             Some(Order::Farewell) | None => {}
-            Some(order) => work.obey(order, None, self.life, cx),
+            Some(order) => work.obey(order, self.life, cx),
         }
         true
     }
@@ -158,29 +161,21 @@ impl Worker {
                 }
                 cx.after_about(time, Event::Host(self.life, HostEvent::Computed(self.session, id)))
             }
-            Pause::Minding(child) => work.obey(*child, Some(id), self.life, cx),
             Pause::Crashed => {
                 caller.session.tell(Some(id), Op::Dying);
                 caller.carry_out(cx);
                 self.crash(cx)
             }
             Pause::Done if work.actor.is_some() && !work.turns.is_due(id) => {}
-            // A crash that a kept child may have caused uses up no retry.
-            Pause::Done if step.parent.is_some() && cx.rng.percent(1) => self.crash(cx),
             // Bundles are over too soon for the nemesis to hit many, and a crash in one uses up no retry.
             Pause::Done if caller.session.work().bundle_ends_at().is_some() && cx.rng.percent(3) => self.crash(cx),
             Pause::Done => {
                 let step = work.steps.remove(index);
-                let parent = step.parent;
                 cx.oracle.stayed(&step.run.spec, self.life, step.began..cx.now());
                 work.finish(step, cx);
                 work.caller.release_receipts(id);
                 if work.caller.session.work().is_concurrent() {
                     work.steps.iter_mut().for_each(|step| step.is_runnable = true);
-                }
-                if let Some(parent) = work.steps.iter_mut().find(|step| Some(step.run.spec.id) == parent) {
-                    parent.thread.computed();
-                    parent.is_runnable = true;
                 }
             }
         }

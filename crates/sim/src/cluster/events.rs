@@ -32,7 +32,7 @@ pub enum HostEvent {
     /// To a worker, by a direct channel.
     Signal(SessionId, ChannelId, Signal),
     Computed(SessionId, TaskId),
-    /// A worker looks at its kept children.
+    /// A worker's session has something that is due.
     Alarm(SessionId),
 }
 

@@ -1,4 +1,4 @@
-//! Declared parents with many brief children, which their workers keep, and then reveal in every possible way.
+//! Declared parents with many brief children, which they read and then name in every possible way.
 
 use upwell_protocol::{Duration, Placement};
 
@@ -9,7 +9,6 @@ use crate::rng::Rng;
 
 const ROUNDS: std::ops::RangeInclusive<usize> = 8..=30;
 
-/// Only a task that may be retried is kept, or keeps any.
 fn declared(body: impl IntoIterator<Item = Instruction>) -> Function {
     Function { declared: true, retried: true, ..Function::of(body) }
 }
@@ -51,7 +50,7 @@ pub(super) fn brood(library: &mut Library, rng: &mut Rng, placement: Placement) 
     Scene { script: library.add(script), star }
 }
 
-/// A rollout reads a kept reward between steps of a simulator that the driver steps too. The star is the step.
+/// A rollout reads a child's reward between steps of a simulator that the driver steps too. The star is the step.
 pub fn rewarded_rollout(library: &mut Library, placement: Placement) -> Scene {
     let (steps, step_time) = (150, Duration::from_millis(2));
     let [simulator, reward] = [(); 2].map(|()| library.add(declared([])));

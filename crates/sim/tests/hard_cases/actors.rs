@@ -53,7 +53,7 @@ fn a_rollout_on_a_direct_channel_that_is_cut_off_gets_no_further_than_the_specul
 }
 
 #[test]
-fn a_rollout_that_reads_kept_children_between_its_steps_sees_the_same_replies_after_a_crash() {
+fn a_rollout_that_reads_children_between_its_steps_sees_the_same_replies_after_a_crash() {
     kill_a_shared_simulator(|library| brood::rewarded_rollout(library, GO_AWAY));
 }
 

@@ -13,7 +13,7 @@ use super::annex::Annex;
 use super::background::{Background, Extent};
 use super::exclusive::Partner;
 use super::fallback::Cut;
-use super::record::{MoveReason, Place, Slot};
+use super::record::{MoveReason, Slot};
 use super::savepoints::Prefix;
 
 /// A program may give each of its tasks a label of its own. Those beyond this go unnamed.
@@ -55,9 +55,6 @@ pub struct Step {
     pub progress: Progress,
     /// What all its attempts and their branches have asked, in the order heard. Only a savepoint shortens it.
     pub history: Vec<Event>,
-    /// A declared task's declared children, by their place among those. They are apart from the history because its
-    /// worker submits them in any order, and leaves out those that it keeps to itself.
-    pub children: BTreeMap<usize, Event>,
     /// Its history has been cut by a savepoint.
     pub is_cut: bool,
     /// What it has read from clocks and the like, in its worker's own encoding.
@@ -407,7 +404,6 @@ impl Step {
             spec,
             progress: Progress::Open,
             history: Vec::new(),
-            children: BTreeMap::new(),
             is_cut: false,
             inputs: Vec::new(),
             provisional_from: None,
@@ -443,8 +439,12 @@ impl Step {
         self.events().next().is_some() || !self.inputs.is_empty() || self.is_cut || self.progress != Progress::Open
     }
 
+    pub(super) fn has_submitted(&self) -> bool {
+        self.events().any(|event| matches!(event.act, Act::Call(_)))
+    }
+
     pub fn events(&self) -> impl Iterator<Item = &Event> {
-        self.history.iter().chain(self.children.values())
+        self.history.iter()
     }
 
     /// Whether it is open, and has been made to forget inputs that its history may depend on.
@@ -514,10 +514,6 @@ impl Step {
             (None, Answer::Made(_)) => Act::Put,
             (None, Answer::Ready(_)) => Act::Inquiry,
         };
-        let event = |branch| Event { question: slot.question, answer, act, branch, site: slot.site };
-        match slot.place {
-            Place::Child(position) => _ = self.children.insert(position, event(Branch::MAIN)),
-            Place::Branch(branch) => self.history.push(event(branch)),
-        }
+        self.history.push(Event { question: slot.question, answer, act, branch: slot.branch, site: slot.site });
     }
 }

@@ -57,7 +57,7 @@ pub use job::{Act, Answer, Event, Job, Progress, Step, StepId};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
 pub use objects::{Custody, Marks, Objects};
 pub use post::{Channel, Post};
-pub use record::{By, Envelope, MoveReason, Place, Record, Slot};
+pub use record::{By, Envelope, MoveReason, Record, Slot};
 pub use savepoints::{Prefix, Savepoint};
 use serde::{Deserialize, Serialize};
 pub use streams::is_news;

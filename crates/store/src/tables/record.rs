@@ -226,17 +226,9 @@ pub enum By {
 /// Where a step remembers a request.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Slot {
-    pub place: Place,
+    pub branch: Branch,
     pub question: Digest,
     pub site: Option<CallSite>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Place {
-    /// A position among [`super::Step::children`].
-    Child(usize),
-    /// The end of [`super::Step::history`].
-    Branch(Branch),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

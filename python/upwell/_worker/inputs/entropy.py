@@ -9,7 +9,6 @@ import sys
 from typing import Any
 
 from upwell._native import Recorder
-from upwell._process import thread
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import outside, sites
@@ -35,19 +34,12 @@ def draw(site: int, size: int) -> bytes:
     return entropy
 
 
-def note_draw() -> None:
-    """A declared task that draws may have made a false claim, so it must not be run again unseen as a kept child."""
-    if thread.attachment and not Recorder.is_recording():
-        thread.attachment.session.note_entropy()
-
-
 def _record(name: str) -> None:
     real = getattr(posix, name)
 
     def read(size: int, *flags: int, **keywords: int) -> Any:
         if frame := sites.caller():
             return draw(sites.at(frame, name, size), size)
-        note_draw()
         return real(size, *flags, **keywords)
 
     setattr(os, name, sites.replace(posix, name, read))
@@ -59,8 +51,6 @@ def _record_seeding() -> None:
     def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
         if a is None and Recorder.is_recording():
             a = int.from_bytes(draw(sites.at(sys._getframe(1), "seed"), _SEED_BYTES), "little")
-        elif a is None:
-            note_draw()
         real(self, a, version)
 
     sites.replace(random.Random, "seed", seed)

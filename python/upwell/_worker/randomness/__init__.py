@@ -1,4 +1,4 @@
-"""The global generators of `random`, NumPy and PyTorch. An actor, and each task of a process, has a stream of its own.
+"""The global generators of `random`, NumPy and PyTorch. An actor, and each task, has a stream of its own.
 
 A stream is seeded at its first draw, from entropy that is recorded like any other input. Once a replay has caught up it
 is seeded again, unless its owner chose the seed: code that crashed because of a draw would otherwise draw it again.
@@ -18,7 +18,7 @@ from upwell._worker import pytorch
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import entropy, sites
 from upwell._worker.randomness.libraries import NumPyGenerator, StandardGenerator, TorchGenerator
-from upwell._worker.randomness.streams import SEED_BYTES, Generator, Stream
+from upwell._worker.randomness.streams import SEED_BYTES, Generator, Stream, drawn
 
 _LIBRARIES = {"random": StandardGenerator, "numpy.random": NumPyGenerator, "torch": TorchGenerator}
 _ACTOR_SEED = site_of("actor seed")
@@ -30,7 +30,7 @@ _forking = threading.local()
 
 
 def install() -> None:
-    seed(entropy.real_urandom(SEED_BYTES))
+    _start({name: Stream(entropy.real_urandom(SEED_BYTES), is_new=True) for name in _LIBRARIES})
     for name, kind in _LIBRARIES.items():
         when_imported(name, functools.partial(_adopt, name, kind))
     os.register_at_fork(before=_draw_for_child, after_in_child=_part_from_parent)
@@ -67,7 +67,7 @@ def _part_from_parent() -> None:
     """A child keeps a seed that user code chose, as it would anywhere. Python itself has reseeded `random`."""
     fresh = _forking.seed
     chosen = {name: generator.chosen_stream() for name, generator in _generators.items() if name != "random"}
-    _start({name: chosen.get(name) or Stream(fresh) for name in _LIBRARIES})
+    _start({name: chosen.get(name) or Stream(fresh, is_new=True) for name in _LIBRARIES})
 
 
 def begin_step() -> None:
@@ -76,9 +76,9 @@ def begin_step() -> None:
         generator.guard.ensure()
 
 
-def end_task(step: bytes) -> None:
-    for generator in list(_generators.values()):
-        generator.forget(step)
+def end_task() -> None:
+    while drawn:
+        drawn.pop().begin_anew()
 
 
 def names() -> dict[int, Any]:

@@ -8,7 +8,6 @@ import sys
 from types import SimpleNamespace
 from typing import Any
 
-from upwell._process import thread
 from upwell._worker.inputs import entropy, sites
 from upwell._worker.randomness.streams import Generator, Stream
 
@@ -41,7 +40,8 @@ class NumPyGenerator(Generator):
 
     def __init__(self, module: Any) -> None:
         self._twister = module.mtrand._rand._bit_generator
-        super().__init__("numpy", module.mtrand._rand, self._twister.lock)
+        super().__init__("numpy", module.mtrand._rand)
+        self.guard.mark()  # What follows takes the lock, and is no draw.
         self._use(self._twister)
         if hasattr(module, "set_bit_generator"):
             sites.replace(module, "set_bit_generator", self._use)
@@ -72,7 +72,7 @@ class NumPyGenerator(Generator):
 class TorchGenerator(Generator):
     """Its draws are made in C, so it is claimed before each step, and again whenever the step has called the engine."""
 
-    has_a_stream_for_each_branch = False
+    has_a_state_for_each_branch = False
     _MARK = 0x5EED5E << 40
     """The top of each seed that is not the user's."""
     _HEAD = struct.Struct("=QiiQ")
@@ -84,11 +84,9 @@ class TorchGenerator(Generator):
         self._state_bytes = len(self.get_state())
         torch.seed = sites.replace(torch.random, "seed", self._seed_afresh)
         self.guard.ensure_after_waits()
-        if thread.attachment:  # Its modes, such as no_grad, would pass to the children.
-            thread.attachment.session.keep_children_apart()
 
-    def settle(self, resident: Stream) -> None:
-        super().settle(resident)
+    def settle(self, stream: Stream) -> None:
+        super().settle(stream)
         self.guard.ensure()
 
     def _seed_afresh(self) -> int:
@@ -109,5 +107,5 @@ class TorchGenerator(Generator):
         state = bytearray((head + words).ljust(self._state_bytes, b"\0"))
         self.set_state(self._torch.frombuffer(state, dtype=self._torch.uint8))
 
-    def is_chosen(self, holder: Stream) -> bool:
+    def is_chosen(self) -> bool:
         return bool(self.instance.initial_seed() >> 40 != self._MARK >> 40)

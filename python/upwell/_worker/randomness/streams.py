@@ -1,28 +1,29 @@
-"""How one global generator is shared between streams."""
+"""When one global generator is seeded. A process runs one task or actor at a time.
+
+A state that user code has chosen stays in the generator, for all threads, as in plain Python. Until then nobody can
+tell one random state from another, so each branch of a task has its own, and a replay is exact however they race.
+"""
 
 from __future__ import annotations
 
 import abc
 import sys
 import threading
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from upwell._native import GeneratorGuard, Recorder
-from upwell._process import process, thread
+from upwell._process import process
 from upwell._recording import site_of
 from upwell._worker.inputs import entropy, sites
 
-if TYPE_CHECKING:
-    from upwell._native import Branch
-
 SEED_BYTES = 32
-_CHOSEN = -1
-"""In place of a branch: the stream that all of a task's share."""
-_MAX_BRANCHES = 1024
-"""A task keeps the streams of no more. The oldest are almost sure to be over."""
+_MAIN, _UNRECORDED = 0, -1
+"""In place of a branch. The second is for the threads that have none."""
+_MAX_RESTING = 4096
+"""The states of no more branches are kept. One that draws again after so many others have is given a new seed."""
 
-drawers: set[bytes] = set()
-"""The tasks that have a stream."""
+drawn: set[Generator] = set()
+"""Those that the running task has used."""
 
 
 def _is_actor_replaying() -> bool:
@@ -36,34 +37,43 @@ def _is_actor_replaying() -> bool:
 class Stream:
     """What one task or actor has of one generator."""
 
-    def __init__(self, seed: bytes | None, state: Any = None, is_chosen: bool = False, is_stale: bool = False) -> None:
+    def __init__(
+        self,
+        seed: bytes | None,
+        state: Any = None,
+        is_chosen: bool = False,
+        is_stale: bool = False,
+        is_new: bool = False,
+    ) -> None:
         self.seed = seed
         """To be put in before the next draw."""
         self.state = state
-        """Its state, while another stream has the generator."""
+        """The same, for a state that is not in the generator just now."""
         self.is_chosen = is_chosen
         """Its owner has set or read the state, and may rely on what follows from that."""
         self.is_stale = is_stale
         """An earlier attempt may have drawn the same numbers."""
+        self.is_new = is_new
+        """No task has given it a seed that is recorded."""
 
     def save(self) -> tuple[Any, ...]:
         return self.seed, self.state, self.is_chosen
 
 
 class Generator(abc.ABC):
-    has_a_stream_for_each_branch = True
+    has_a_state_for_each_branch = True
 
-    def __init__(self, name: str, instance: Any, lock: Any = None) -> None:
+    def __init__(self, name: str, instance: Any) -> None:
         self.name = name
         self.instance = instance
-        self.guard = GeneratorGuard(self._claim, lock)
-        self._resident = Stream(None)
-        """The actor's stream, or else that of whatever is not recorded."""
-        self._of_tasks: dict[bytes, dict[int, Stream]] = {}
-        """By task and by branch."""
-        self._holder: Stream | None = None
+        self._lock: Any = threading.RLock()
+        self.guard = GeneratorGuard(self._claim, self._lock)
+        self._stream = Stream(None)
+        self._holder = _MAIN
+        """The branch whose state is in the generator."""
+        self._resting: dict[int, Any] = {}
+        """The states of the others, from the one that drew longest ago."""
         self._site = site_of("generator", name)
-        self._lock = threading.RLock()
 
     @abc.abstractmethod
     def get_state(self) -> Any: ...
@@ -72,93 +82,105 @@ class Generator(abc.ABC):
     @abc.abstractmethod
     def set_seed(self, seed: bytes) -> None: ...
 
-    def is_chosen(self, holder: Stream) -> bool:
-        return holder.is_chosen
+    def is_chosen(self) -> bool:
+        return self._stream.is_chosen
 
-    def settle(self, resident: Stream) -> None:
-        """Forgets all other streams. If the resident has neither a seed nor a state, it takes over the generator's."""
-        self._lock = threading.RLock()  # A fork may have left it held.
-        self._resident, self._holder = resident, None
+    def settle(self, stream: Stream) -> None:
+        """If the stream has neither a seed nor a state, it takes over the generator's."""
+        self._lock._at_fork_reinit()  # A fork may have left it held.
+        self._stream, self._holder, self._resting = stream, _MAIN, {}
         self.guard.unmark()
+
+    def begin_anew(self) -> None:
+        """The next task inherits neither a seed that this one chose, nor its place in a stream."""
+        with self._lock:
+            self._stream = Stream(entropy.real_urandom(SEED_BYTES), is_new=True)
+            self._holder, self._resting = _MAIN, {}
+            self.guard.unmark()
 
     def _claim(self) -> None:
         with self._lock:
-            self.guard.mark()
-            entropy.note_draw()
-            branch = Recorder.branch()
-            stream, is_new = self._stream_of(branch) if branch and not process.actor else (self._resident, False)
-            self._switch_to(stream)
-            # A branch that only shares another's stream leaves its seeding to that one.
-            is_guest = branch and branch.id and not is_new
-            if not is_guest and (site := Recorder.seeding_site(self._site)):
-                self._renew(stream, site, is_new)
-            if stream.seed:
-                self.set_seed(stream.seed + self.name.encode())
-                stream.seed = None
+            # A draw in `unrecorded()` is made again by a replay like any other, from a seed that is recorded.
+            was_paused = Recorder.set_paused(False)
+            try:
+                self.guard.mark()
+                drawn.add(self)
+                self._prepare(branch.id if (branch := Recorder.branch()) else _UNRECORDED)
+            finally:
+                Recorder.set_paused(was_paused)
+                self.guard.mark()
 
-    def _stream_of(self, branch: Branch) -> tuple[Stream, bool]:
-        """And whether it is new. Branches race, so each has its own, unless the task has chosen a seed for them all."""
-        streams = self._of_tasks.setdefault(branch.step, {})
-        drawers.add(branch.step)
-        key = branch.id if self.has_a_stream_for_each_branch else 0
-        if stream := streams.get(_CHOSEN) or streams.get(key):
-            return stream, False
-        if len(streams) > _MAX_BRANCHES:
-            del streams[next(filter(None, streams))]
-        return streams.setdefault(key, Stream(None)), True
+    def _prepare(self, branch: int) -> None:
+        stream = self._stream
+        if self.has_a_state_for_each_branch and not process.actor and not stream.is_chosen:
+            self._switch_to(branch)
+            if branch != _MAIN:
+                return
+        if stream.state is not None:
+            self.set_state(stream.state)
+            stream.state = None
+        if branch in (_MAIN, _UNRECORDED) or stream.is_new:
+            self._renew()
+        if stream.seed:
+            self.set_seed(stream.seed + self.name.encode())
+            stream.seed = None
 
-    def _switch_to(self, stream: Stream) -> None:
-        if self._holder is not stream:
-            if self._holder:
-                self._holder.state = self.get_state()
-            if stream.state is not None:
-                self.set_state(stream.state)
-            self._holder, stream.state = stream, None
+    def _switch_to(self, branch: int) -> None:
+        if branch == self._holder:
+            return
+        if self._holder != _MAIN:
+            self._resting[self._holder] = self.get_state()
+        elif not self._stream.seed:
+            self._stream.state = self.get_state()
+        self._holder = branch
+        if (state := self._resting.pop(branch, None)) is not None:
+            self.set_state(state)
+        elif branch != _MAIN:
+            self.set_seed(entropy.draw(self._site, SEED_BYTES) + self.name.encode())
+        if len(self._resting) > _MAX_RESTING:
+            del self._resting[next(iter(self._resting))]
 
-    def _renew(self, stream: Stream, site: int, is_new: bool) -> None:
+    def _renew(self) -> None:
+        if not (site := Recorder.seeding_site(self._site)):
+            return
+        stream = self._stream
         if seed := Recorder.recall(site):
             stream.seed, stream.is_stale = seed, True
-        elif is_new or (stream.is_stale and self._may_draw_afresh(stream)):
+        elif stream.is_new or (stream.is_stale and self._may_draw_afresh()):
             stream.seed, stream.is_stale = entropy.draw(site, SEED_BYTES), False
+        stream.is_new = False
 
-    def _may_draw_afresh(self, stream: Stream) -> bool:
-        is_chosen = not stream.seed and self.is_chosen(stream)
+    def _is_in_chosen_state(self) -> bool:
+        return not self._stream.seed and self.is_chosen()
+
+    def _may_draw_afresh(self) -> bool:
         is_a_step = Recorder.branch() is not None
-        return is_a_step and not (is_chosen or Recorder.is_replaying() or _is_actor_replaying())
-
-    def forget(self, step: bytes) -> None:
-        with self._lock:
-            if self._holder in self._of_tasks.pop(step, {}).values():
-                self._holder = None
-                self.guard.unmark()
+        return is_a_step and not (self._is_in_chosen_state() or Recorder.is_replaying() or _is_actor_replaying())
 
     def chosen_stream(self) -> Stream | None:
-        return self._holder if self._holder and self.is_chosen(self._holder) else None
+        return self._stream if self._is_in_chosen_state() else None
 
     def save(self) -> tuple[Any, ...]:
-        if self._resident is not self._holder:
-            return self._resident.save()
         with self._lock:
+            if self._stream.seed or self._stream.state is not None:
+                return self._stream.save()
             self.guard.mark()  # Reading the state is no draw.
             try:
-                return None, self.get_state(), self._resident.is_chosen
+                return None, self.get_state(), self._stream.is_chosen
             finally:
                 self.guard.unmark()
 
     def watch(self, module: Any, name: str) -> None:
-        """For a function that sets or reads the state. A task that does must not share it with its kept children."""
+        """For a function that sets or reads the state."""
         real = getattr(module, name)
 
         def watched(*args: Any, **keywords: Any) -> Any:
-            if thread.attachment:
-                thread.attachment.session.keep_children_apart()
-            is_chosen = name != "seed" or any(value is not None for value in (*args, *keywords.values()))
-            if self._holder:
-                self._holder.is_chosen = is_chosen
-                if is_chosen and (branch := Recorder.branch()) and branch.step in self._of_tasks:
-                    self._of_tasks[branch.step][_CHOSEN] = self._holder
-            if is_chosen:
-                return real(*args, **keywords)
+            self._stream.is_chosen = name != "seed" or any(value is not None for value in (*args, *keywords.values()))
+            if self._stream.is_chosen:
+                with self._lock:
+                    self._stream.seed, self._stream.state, self._stream.is_new = None, None, False
+                    self._holder = _MAIN
+                    return real(*args, **keywords)
             return self.set_seed(entropy.draw(sites.at(sys._getframe().f_back, "seed", self.name), SEED_BYTES))
 
         sites.replace(module, name, watched, self.guard)

@@ -190,9 +190,6 @@ class Snapshotter:
 
     def _check_threads(self) -> None:
         if name := moments.busy_thread():
-            if process.actor is None and name == "upwell-task":
-                self._performer.retire()  # It will have the process to itself once the others have finished.
-                raise Declined("it shares its process with other tasks")
             raise Declined(f"no snapshot holds its thread {name}")
 
     def _fork_image(self, left: list[int]) -> tuple[ImageWriter, int, Holdings] | Resumed:

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use upwell_protocol::session::{Branch, Reply};
 use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
-use upwell_store::tables::{Act, Answer, By, Event, Place, Progress, Slot, Step, StepId};
+use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId};
 
 use super::divergence::{Asks, Question};
 use super::exclusive::Holder;
@@ -30,8 +30,8 @@ pub(crate) struct Attempt {
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
     pub exclusive: Holder,
-    /// The task that kept this one, and counts as blocked until it is over.
-    pub parent: Option<TaskId>,
+    /// How many tasks lie between its driver and this one.
+    pub depth: u16,
     /// Its worker was free when it was sent, so all the time that it takes beyond running is overhead.
     pub is_timed: bool,
     /// The children that it has made private.
@@ -50,8 +50,6 @@ pub(crate) struct Attempt {
     /// It has asked something that is not in the history.
     has_differed: bool,
     matcher: Matcher,
-    /// One more than the highest place of a child that it has submitted.
-    children: usize,
 }
 
 pub(crate) enum Verdict {
@@ -78,7 +76,7 @@ impl Attempt {
             outputs: 0,
             followers: VecDeque::new(),
             exclusive: Holder::default(),
-            parent: None,
+            depth: 0,
             is_timed: false,
             private: Vec::new(),
             is_resumed: step.is_some_and(|step| step.is_cut),
@@ -89,7 +87,6 @@ impl Attempt {
             logged_calls: step.map_or(0, |step| step.history.iter().filter(|event| event.is_call()).count()),
             has_differed: false,
             matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
-            children: 0,
         }
     }
 
@@ -120,7 +117,7 @@ impl Attempt {
         // A finished call's effects are final, and declared code promised to have only one history.
         self.diverged |= step.progress != Progress::Open || (step.spec.deterministic && !self.matcher.is_done());
         self.has_differed = true;
-        let slot = Some(Slot { place: Place::Branch(branch), question: digest, site });
+        let slot = Some(Slot { branch, question: digest, site });
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }
     }
 
@@ -136,21 +133,6 @@ impl Attempt {
     /// The logged requests that it has not repeated, in order.
     pub fn unrepeated<'a>(&self, step: &'a Step) -> impl Iterator<Item = &'a Event> + use<'a> {
         self.matcher.rest().into_iter().map(|place| &step.history[place])
-    }
-
-    /// An earlier attempt may have kept the child at this place, so a gap is no sign of anything.
-    pub fn consult_children(&mut self, step: &Step, position: usize, question: Digest) -> Verdict {
-        self.children = self.children.max(position.saturating_add(1));
-        match step.children.get(&position) {
-            Some(child) if child.question == question => return Verdict::Known(child.answer.clone()),
-            earlier => self.diverged |= earlier.is_some(),
-        }
-        let slot = Some(Slot { place: Place::Child(position), question, site: None });
-        if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }
-    }
-
-    fn is_past_children(&self, step: &Step) -> bool {
-        step.children.last_key_value().is_none_or(|(last, _)| *last < self.children)
     }
 
     /// Whether all of the history has been replayed. A run that differs leaves puts and waits behind, which nobody misses.
@@ -169,12 +151,12 @@ impl Attempt {
 
     /// Whether a later request may still be given an ID other than the one that it proposes.
     pub fn has_more_to_replay(&self, step: &Step) -> bool {
-        self.diverged || step.progress != Progress::Open || !self.is_past(step) || !self.is_past_children(step)
+        self.diverged || step.progress != Progress::Open || !self.is_past(step)
     }
 
     /// Whether an attempt at declared code, now that it is over, did all that the history says and nothing that it forbids.
     pub fn was_faithful(&self, step: &Step, digest: Digest) -> bool {
         let is_same_reply = !matches!(step.progress, Progress::Finished(sealed) if sealed != digest);
-        is_same_reply && !self.diverged && self.is_past(step) && self.is_past_children(step)
+        is_same_reply && !self.diverged && self.is_past(step)
     }
 }

@@ -87,17 +87,15 @@ impl Death {
 pub(super) struct Blame {
     /// Whether each was blocked.
     running: BTreeMap<TaskId, bool>,
-    /// Those that shared the worker with others that it may have gone on to unseen: a bundle, or kept children.
+    /// Those that shared the worker with others that it may have gone on to unseen, in a bundle.
     suspects: Vec<TaskId>,
 }
 
 impl Blame {
-    pub fn new(ledger: &Ledger, attempts: BTreeMap<TaskId, &Attempt>, is_nursery: bool) -> Self {
+    pub fn new(attempts: BTreeMap<TaskId, &Attempt>) -> Self {
         let mut suspects = Vec::new();
         for (task, attempt) in &attempts {
-            let job = ledger.tables().job(*task);
-            let may_have_kept = is_nursery && job.is_some_and(|job| job.spec().deterministic && job.can_risk_a_crash());
-            if may_have_kept || !attempt.followers.is_empty() {
+            if !attempt.followers.is_empty() {
                 suspects.push(*task);
                 suspects.extend(&attempt.followers);
             }

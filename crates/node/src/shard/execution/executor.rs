@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
-use upwell_protocol::{Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
+use upwell_protocol::{Duration, Failure, Map, Resources, SessionId, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTimes};
 use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Record, StepId};
 
@@ -49,12 +49,8 @@ pub(crate) struct Executor {
     /// Actors whose workers keep dying get no other before this.
     backoffs: Map<TaskId, Time>,
     pub lateness: Lateness,
-    /// Workers that may be running kept children, which the node does not see.
-    nurseries: Set<SessionId>,
     /// For each worker, the last task that it submitted while it was replaying. Such tasks redo lost work too.
     pub redone: Map<SessionId, TaskId>,
-    /// Kept children that have only just been submitted, and need no placing.
-    pub adopted: Set<TaskId>,
     /// When to look at a job again, for the sake of an actor's checkpoint or channel, or a task's recovering session.
     pub alarms: BTreeSet<(Time, TaskId)>,
     /// Large results are always copied, and actors take no more calls unless they cannot move.
@@ -79,9 +75,7 @@ impl Executor {
             testimony: Testimony::default(),
             backoffs: Map::default(),
             lateness: Lateness::default(),
-            nurseries: Set::default(),
             redone: Map::default(),
-            adopted: Set::default(),
             alarms: BTreeSet::new(),
             is_draining: false,
             started_where_made: 0,
@@ -239,14 +233,14 @@ impl Executor {
             self.staffing.release(id);
             return true;
         };
-        let Some(session) = self.staffing.claim_for_task(cx.now, &gpus, tenant) else { return false };
+        let Some(session) = self.staffing.claim_for_task(&gpus, tenant) else { return false };
         if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
             cx.outbox.push(Output::Favour(session));
         }
         let step = StepId { job: id, index: 0 };
         bundle::prepare_replay(cx, ledger, session, step);
         let run = bundle::order(ledger, step, values, gpus);
-        let may_lead = run.unhurried && run.gpus.is_empty() && self.staffing.has_one_task(session);
+        let may_lead = run.unhurried && run.gpus.is_empty();
         let (reply, followers) = match may_lead {
             true => bundle::lead(cx, ledger, &mut self.staffing.local, &self.run_times, run),
             false => (Reply::Run(run), VecDeque::new()),
@@ -271,34 +265,10 @@ impl Executor {
         attempt.followers = followers;
         if let Some(job) = ledger.tables().job(id) {
             self.alarms.extend(job.is_recovering_session().then_some((now + RECOVERY_PATIENCE, id)));
+            attempt.depth = job.depth;
             self.most_moves = self.most_moves.max(job.moves);
         }
         self.attempts.insert(id, attempt);
-    }
-
-    /// Lets a worker keep further tasks like this one.
-    pub fn tell_if_brief(&mut self, cx: &mut Context, ledger: &Ledger, session: SessionId, task: TaskId) {
-        let Some(code) = ledger.tables().job(task).and_then(|job| job.spec().code()) else { return };
-        let (takes, value) = (self.run_times.usual(Some(code)), ledger.tables().objects().value(code));
-        if let Some((value, _)) = value.filter(|(value, _)| value.inline_bytes() > 0)
-            && let Some(allowance) = self.staffing.local.allowance(takes)
-        {
-            self.nurseries.insert(session);
-            cx.reply(session, Reply::Brief { code, value: value.clone(), takes, allowance });
-        }
-    }
-
-    /// Takes note of a kept child that its worker has begun. It runs in its parent's stead,
-    /// so it need not wait for a core.
-    pub fn adopt(&mut self, now: Time, ledger: &Ledger, session: SessionId, parent: Option<TaskId>, id: TaskId) {
-        let Some(shape) = ledger.tables().job(id).map(shape_of) else { return };
-        if let Some(parent) = parent {
-            self.block(now, session, parent);
-        }
-        self.staffing.squeeze_in(now, session, id, shape);
-        self.adopted.insert(id);
-        self.begin_task(now, ledger, id, session, VecDeque::new());
-        self.attempts.entry(id).and_modify(|attempt| attempt.parent = parent);
     }
 
     /// Queues the rest of a running task's bundle again, since the task has turned out not to be brief.
@@ -396,20 +366,21 @@ impl Executor {
         self.pump(cx, ledger, keeper, actor);
     }
 
-    /// A task that waits for other work lends out its CPU, and its process. An actor keeps both.
-    pub fn block(&mut self, now: Time, session: SessionId, task: TaskId) {
-        let Some(attempt) = self.attempt(session, Some(task)) else { return };
+    /// A task that waits for other work lends out its CPU. An actor keeps it.
+    pub fn block(&mut self, session: SessionId, task: TaskId) {
+        let Some(attempt) = self.attempts.get_mut(&task).filter(|attempt| attempt.session == session) else { return };
         attempt.blocked += 1;
         if attempt.blocked == 1 && !self.hosted_by.contains_key(&session) {
-            self.staffing.block(now, session, task);
+            self.staffing.block(attempt);
         }
     }
 
-    pub fn unblock(&mut self, now: Time, session: SessionId, task: TaskId) {
-        let Some(attempt) = self.attempt(session, Some(task)) else { return };
-        attempt.blocked = attempt.blocked.saturating_sub(1);
+    pub fn unblock(&mut self, session: SessionId, task: TaskId) {
+        let is_blocked = |attempt: &&mut Attempt| attempt.session == session && attempt.blocked > 0;
+        let Some(attempt) = self.attempts.get_mut(&task).filter(is_blocked) else { return };
+        attempt.blocked -= 1;
         if attempt.blocked == 0 && !self.hosted_by.contains_key(&session) {
-            self.staffing.unblock(now, session, task);
+            self.staffing.unblock(attempt);
         }
     }
 
@@ -452,10 +423,7 @@ impl Executor {
         ledger.private.remove_all(&attempt.private);
         if !self.hosts.contains_key(&attempt.step.job) {
             if attempt.blocked > 0 {
-                self.staffing.unblock(now, attempt.session, task);
-            }
-            if let Some(parent) = attempt.parent {
-                self.unblock(now, attempt.session, parent);
+                self.staffing.unblock(&attempt);
             }
             if let Some(next) = attempt.followers.pop_front() {
                 self.staffing.pass_on(task, next);
@@ -500,7 +468,7 @@ impl Executor {
         let on_worker = on_worker.map(|(task, attempt)| (*task, attempt)).collect();
         let host = self.actor_on(session).and_then(|actor| ledger.tables().job(actor).zip(self.hosts.get(&actor)));
         let actors_crash = host.and_then(|(job, host)| death.in_actor(job, host, &on_worker)).filter(|_| crashed);
-        let blame = Blame::new(ledger, on_worker, self.nurseries.remove(&session));
+        let blame = Blame::new(on_worker);
         let mut ended = Vec::new();
         for task in blame.running() {
             self.take_back(cx.now, ledger, task);

@@ -1,6 +1,6 @@
 //! Gives jobs the node's resources, and then worker processes, and takes both back.
 
-use upwell_protocol::{GroupId, Map, Resources, SessionId, Shape, TaskId, Time, UNIT};
+use upwell_protocol::{GroupId, Map, Resources, SessionId, Shape, TaskId, Time, UNIT, earliest};
 use upwell_scheduler::{Local, Pool, Tenant};
 
 use super::attempt::Attempt;
@@ -41,10 +41,6 @@ impl Staffing {
     /// The worker has gone, and need not be retired.
     pub fn forget(&mut self, worker: SessionId) {
         self.spent.retain(|spent| *spent != worker);
-    }
-
-    pub fn has_one_task(&self, worker: SessionId) -> bool {
-        self.pool.has_one_task(worker)
     }
 
     /// Whether no job is waiting, for resources or for a worker.
@@ -88,15 +84,8 @@ impl Staffing {
         self.pool.claim_unused()
     }
 
-    pub fn claim_for_task(&mut self, now: Time, gpus: &[u32], tenant: Tenant) -> Option<SessionId> {
-        if gpus.is_empty() { self.pool.claim_for_task(now, tenant) } else { self.pool.claim_unused() }
-    }
-
-    /// Counts a task that the worker has begun by itself, even if that overcommits the node.
-    pub fn squeeze_in(&mut self, now: Time, worker: SessionId, task: TaskId, shape: Shape) {
-        self.local.unblock(&shape);
-        self.taken.insert(task, shape);
-        self.pool.join(now, worker);
+    pub fn claim_for_task(&mut self, gpus: &[u32], tenant: Tenant) -> Option<SessionId> {
+        if gpus.is_empty() { self.pool.claim_for_task(tenant) } else { self.pool.claim_unused() }
     }
 
     /// Gives `next` all that `task` had taken.
@@ -124,21 +113,19 @@ impl Staffing {
         }
     }
 
-    pub fn block(&mut self, now: Time, worker: SessionId, task: TaskId) {
-        self.local.block(&self.taken[&task]);
-        self.pool.block(now, worker);
+    pub fn block(&mut self, attempt: &Attempt) {
+        self.local.block(&self.taken[&attempt.step.job], attempt.depth);
     }
 
-    pub fn unblock(&mut self, now: Time, worker: SessionId, task: TaskId) {
-        self.local.unblock(&self.taken[&task]);
-        self.pool.unblock(now, worker);
+    pub fn unblock(&mut self, attempt: &Attempt) {
+        self.local.unblock(&self.taken[&attempt.step.job], attempt.depth);
     }
 
     /// Takes a running task's CPU from it, whether it is blocked or not, and returns how much that was.
     pub fn lend_cpu(&mut self, attempt: &Attempt) -> i64 {
         let taken = self.taken.get_mut(&attempt.step.job).expect("a running task has started");
         if attempt.blocked == 0 {
-            self.local.block(taken);
+            self.local.lend(taken, 1);
         }
         std::mem::take(&mut taken.resources.cpu)
     }
@@ -147,7 +134,7 @@ impl Staffing {
         let taken = self.taken.get_mut(&attempt.step.job).expect("a running task has started");
         taken.resources.cpu += cpu;
         if attempt.blocked == 0 {
-            self.local.unblock(&Shape { resources: Resources { cpu, ..Resources::default() }, ..taken.clone() });
+            self.local.lend(&Shape { resources: Resources { cpu, ..Resources::default() }, ..taken.clone() }, -1);
         }
     }
 
@@ -179,6 +166,6 @@ impl Staffing {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.pool.deadline()
+        earliest([self.pool.deadline(), self.local.deadline()])
     }
 }

@@ -3,14 +3,12 @@
 //! The tables assert that their records make sense, and a record is for ever. So whatever a client could get wrong is
 //! turned away here, at the cost of that client's session alone.
 
-use upwell_protocol::session::{Op, Request, Stage};
-use upwell_protocol::{Invalid, Kind, SessionId, Spec, UNIT, require};
+use upwell_protocol::session::{Op, Request};
+use upwell_protocol::{Invalid, Kind, SessionId, Spec, require};
 use upwell_store::tables::{Progress, StepId, Tables};
 
 use super::reads::{ReadId, Reads};
 use crate::shard::execution::Executor;
-
-const MAX_CPU: i64 = (1 << 20) * UNIT;
 
 pub(super) fn check(
     tables: &Tables,
@@ -24,17 +22,7 @@ pub(super) fn check(
     let is_constructor = step.is_some_and(|step| matches!(step.spec.kind, Kind::Actor(..)));
     let early_checkpoint = Invalid::Other("a checkpoint follows the results that it covers");
     match &request.op {
-        Op::Submit { spec, child, .. } => {
-            if child.is_some_and(|child| child.stage == Stage::Begun) {
-                let has_values = spec.needs.iter().all(|id| tables.objects().value(*id).is_some());
-                require(has_values, Invalid::Other("a task cannot have begun without its arguments"))?;
-                // It is counted as running without being scheduled, so nothing else compares it with the node.
-                let fits = spec.demand().is_some_and(|demand| demand.resources.cpu <= MAX_CPU);
-                require(fits, Invalid::Other("no node could have begun a task with so many CPUs"))?;
-                require(executor.actor_on(session).is_none(), Invalid::Other("an actor runs no tasks"))?;
-            }
-            check_is_new(tables, spec)
-        }
+        Op::Submit { spec, .. } => check_is_new(tables, spec),
         Op::Direct { spec, .. } => check_is_new(tables, spec),
         Op::Put { id, .. } => require(!tables.objects().contains(id.result(0)), Invalid::ReusedId(*id)),
         Op::Finish(finish) if let Some(step) = step.filter(|step| step.progress == Progress::Open) => {

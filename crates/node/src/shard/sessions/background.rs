@@ -2,7 +2,7 @@
 
 use upwell_protocol::session::{Branch, CallSite, Reply};
 use upwell_protocol::{Digest, TaskId};
-use upwell_store::tables::{Answer, By, Event, Place, Record, Slot, StepId};
+use upwell_store::tables::{Answer, By, Event, Record, Slot, StepId};
 
 use super::reads::ReadId;
 use crate::context::Context;
@@ -31,7 +31,7 @@ pub(super) fn make(
     let id = match earlier {
         Some(Event { answer: Answer::Made(id), .. }) => id,
         _ => {
-            let slot = Some(Slot { place: Place::Branch(Branch::MAIN), question, site });
+            let slot = Some(Slot { branch: Branch::MAIN, question, site });
             ledger.commit(cx, record(By::Step { step: StepId::background(host.job), slot }));
             proposed
         }

@@ -13,7 +13,7 @@ const LONG_HISTORY: usize = 100_000;
 pub(super) fn warn_if_long(cx: &mut Context, ledger: &mut Ledger, by: By) {
     if let By::Step { step, .. } = by
         && let Some(step) = ledger.tables().step(step)
-        && step.history.len() + step.children.len() == LONG_HISTORY
+        && step.history.len() == LONG_HISTORY
     {
         let text = format!(
             "One run of {} has made {LONG_HISTORY} calls. They and their results are kept until it returns or has a savepoint, \

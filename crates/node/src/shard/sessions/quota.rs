@@ -2,7 +2,7 @@
 //! then refused: what it would have made is an error instead. A routine checkpoint that does not fit is left out.
 //! One that goes with a reply may be the only record of what the call did, so the reply waits for it.
 
-use upwell_protocol::session::{Op, PutKind, Request, Stage, Warning};
+use upwell_protocol::session::{Op, PutKind, Request, Warning};
 use upwell_protocol::{Body, Duration, Failure, Kind, Need, SessionId, Time, Value};
 use upwell_store::tables::Record;
 
@@ -146,9 +146,9 @@ fn shortage_for_data(cx: &Context, desk: &Desk, op: &Op, asker: Asker) -> Option
         results.iter().filter(|result| may_refuse(result, asker)).find_map(|it| shortage_for(cx, desk, it, Need::Data))
     };
     match op {
-        Op::Submit { spec, child, .. } if !asker.is_replaying => {
+        Op::Submit { spec, .. } if !asker.is_replaying => {
             let may_refuse = match spec.kind {
-                Kind::Task(_) => child.is_none_or(|child| child.stage != Stage::Begun),
+                Kind::Task(_) => true,
                 // Its task may be in an exclusive session, which has no gaps.
                 Kind::Call(_) => !asker.is_declared,
                 _ => false,

@@ -208,7 +208,7 @@ impl Reads {
                             }
                             cx.reply(id.session, Reply::Values { number: id.number, values });
                         }
-                        return self.close(cx.now, ledger, executor, id);
+                        return self.close(ledger, executor, id);
                     }
                     Err(Lack::Value(index)) => *sealed = index,
                     Err(Lack::Blob) => *sealed = read.objects.len(),
@@ -229,11 +229,11 @@ impl Reads {
             }
             Kind::Wait { lacking, timeout_at, .. } if *lacking == 0 || timeout_at.is_some_and(|at| at <= cx.now) => {
                 answer_wait(cx, ledger, executor, id, read);
-                return self.close(cx.now, ledger, executor, id);
+                return self.close(ledger, executor, id);
             }
             Kind::Room { below, timeout_at } if ledger.tables().unfinished() < *below || *timeout_at <= cx.now => {
                 cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() });
-                return self.close(cx.now, ledger, executor, id);
+                return self.close(ledger, executor, id);
             }
             Kind::Wait { .. } | Kind::Room { .. } => {}
         }
@@ -244,7 +244,7 @@ impl Reads {
             self.errors.add(cx.now, id);
         }
         if let Some(task) = read.reader.task {
-            executor.block(cx.now, id.session, task);
+            executor.block(id.session, task);
         }
     }
 
@@ -258,10 +258,10 @@ impl Reads {
             Kind::Get { .. } => cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() }),
             Kind::Wait { .. } | Kind::Room { .. } => answer_wait(cx, ledger, executor, id, read),
         }
-        self.close(cx.now, ledger, executor, id);
+        self.close(ledger, executor, id);
     }
 
-    pub fn close(&mut self, now: Time, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
+    pub fn close(&mut self, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
         let Some(read) = self.open.remove(&id) else { return };
         self.errors.remove(id);
         let parked_on = match read.kind {
@@ -282,7 +282,7 @@ impl Reads {
         if read.blocked
             && let Some(task) = read.reader.task
         {
-            executor.unblock(now, id.session, task);
+            executor.unblock(id.session, task);
         }
     }
 

@@ -52,11 +52,6 @@ fn may_be_provisional(cx: &Context, caller: CallerId, value: &Value) -> bool {
     value.blob().is_some_and(|blob| blob.size_bytes <= ProvisionalBlobs::limit_bytes(cx, caller.shard))
 }
 
-/// A kept child may be submitted long after it was named, and its ID may have leaked meanwhile.
-fn is_late_child(request: &Request) -> bool {
-    matches!(request.op, Op::Submit { child: Some(_), .. })
-}
-
 /// Whether a driver's request makes something that has been read as expired. Its driver gave up on it, and settled it
 /// by its ID while it was still on its way. That answer must stand, so nothing more of that driver's may take effect.
 fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
@@ -138,7 +133,7 @@ impl Reception<'_> {
         while let Some(caller) = self.callers.get(session) {
             let Desk { ledger, executor, reads, .. } = &mut self.desk;
             let Some(request) = caller.backlog.front_mut() else { return };
-            if (caller.driver || is_late_child(request)) && is_too_late(ledger.tables(), caller.id, request) {
+            if caller.driver && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));
                 return self.detach(cx, session, true);
             }
@@ -252,7 +247,7 @@ impl Reception<'_> {
             executor.remove_worker(cx, ledger, keeper, session, died);
             interruptions.remove_worker(session);
         }
-        reads.of_session(session).into_iter().for_each(|read| reads.close(cx.now, ledger, executor, read));
+        reads.of_session(session).into_iter().for_each(|read| reads.close(ledger, executor, read));
         if caller.driver && !died {
             self.callers.expect_back(caller.id, cx.now..cx.now + retention(cx));
         } else if ledger.tables().leases().get(caller.id).is_some() {

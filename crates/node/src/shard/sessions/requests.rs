@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::session::{CallSite, Child, Op, PutKind, Reply, Request, Stage};
+use upwell_protocol::session::{CallSite, Op, PutKind, Reply, Request};
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
     Body, CallerId, Demand, Digest, Durability, Duration, Failure, Kind, Lsn, ObjectId, Placement, SessionId, Spec,
@@ -100,12 +100,11 @@ impl Desk<'_> {
                 exclusive::note_request(cx, self.ledger, attempt, &op);
             }
             match (op, refusal) {
-                (Op::Submit { spec, digest, site, child }, Some(failure)) => {
-                    let (question, place) =
-                        ((digest, site, Asks::Submission(&spec)), child.map(|it| it.place as usize));
+                (Op::Submit { spec, digest, site }, Some(failure)) => {
+                    let question = (digest, site, Asks::Submission(&spec));
                     let refuse =
                         |by, _| Record::Refuse { by, spec: spec.without_arguments().into(), failure: failure.clone() };
-                    self.make(cx, asker, spec.id, question, place, refuse);
+                    self.make(cx, asker, spec.id, question, refuse);
                     self.tell_of_refusal(asker, spec.id, failure);
                 }
                 (op, _) => self.carry_out(cx, asker, lease, op),
@@ -136,10 +135,10 @@ impl Desk<'_> {
     fn carry_out(&mut self, cx: &mut Context, asker: Asker, lease: By, op: Op) {
         let Asker { id, reader, by } = asker;
         match op {
-            Op::Submit { spec, digest, site, child } => self.submit(cx, asker, spec, (digest, site), child),
+            Op::Submit { spec, digest, site } => self.submit(cx, asker, spec, (digest, site)),
             Op::Direct { spec, digest, site } => {
                 let (call, callee) = (spec.id, spec.callee());
-                self.submit(cx, asker, spec, (digest, site), None);
+                self.submit(cx, asker, spec, (digest, site));
                 if let Some(actor) = callee {
                     channel::follow(cx.now, self.ledger, self.executor, (id.session, reader.task), actor, call);
                 }
@@ -153,7 +152,7 @@ impl Desk<'_> {
                 };
                 let is_arguments = kind == PutKind::Arguments && reader.sight == Sight::Driver && refusal.is_none();
                 let put = |by, _| Record::Put { by, id, value, program, is_arguments };
-                self.make(cx, asker, id, (digest, None, Asks::Put), None, put);
+                self.make(cx, asker, id, (digest, None, Asks::Put), put);
                 refusal.into_iter().for_each(|failure| self.tell_of_refusal(asker, id, failure));
             }
             Op::Hold(objects) => self.ledger.commit(cx, borrow_route::hold(cx, self.ledger, by, objects)),
@@ -202,7 +201,7 @@ impl Desk<'_> {
                 let below = held.map_or(below, |(cap, _)| cap.min(below));
                 self.reads.await_room(cx, self.ledger, self.executor, id, reader, below)
             }
-            Op::Abandon(number) => self.reads.close(cx.now, self.ledger, self.executor, ReadId { number, ..id }),
+            Op::Abandon(number) => self.reads.close(self.ledger, self.executor, ReadId { number, ..id }),
             Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id), None),
             Op::IsCall(task) => {
                 let indices = Vec::from_iter(self.ledger.tables().is_call(task).then_some(0));
@@ -356,14 +355,7 @@ impl Desk<'_> {
         }
     }
 
-    fn submit(
-        &mut self,
-        cx: &mut Context,
-        asker: Asker,
-        spec: Arc<Spec>,
-        (digest, site): (Digest, Option<CallSite>),
-        child: Option<Child>,
-    ) {
+    fn submit(&mut self, cx: &mut Context, asker: Asker, spec: Arc<Spec>, (digest, site): (Digest, Option<CallSite>)) {
         let (proposed, callee) = (spec.id, spec.callee());
         // A group may be removed by others, and a node may not come back.
         let can_always_run = spec.group().is_none()
@@ -380,26 +372,18 @@ impl Desk<'_> {
         }
         let asked = spec.clone();
         let question = (digest, site, Asks::Submission(&asked));
-        let id = self.make(cx, asker, proposed, question, child.map(|child| child.place as usize), |by, divergence| {
-            match divergence {
-                Some(failure) => Record::Refuse { by, spec, failure },
-                None => Record::Submit { by, spec },
-            }
+        let id = self.make(cx, asker, proposed, question, |by, divergence| match divergence {
+            Some(failure) => Record::Refuse { by, spec, failure },
+            None => Record::Submit { by, spec },
         });
-        if let Some(child) = child.filter(|_| can_always_run && id == proposed)
+        if asked.is_declared_task()
+            && can_always_run
+            && id == proposed
             && let Some(parent) = self.executor.attempt(asker.id.session, asker.reader.task)
+            && self.ledger.tables().step(parent.step).is_some_and(|step| step.spec.is_declared_task())
         {
             parent.private.push(id);
             self.ledger.private.add(id);
-            // A kept child is begun only for its reader.
-            if child.stage == Stage::Begun {
-                self.ledger.private.note_read(id);
-            }
-        }
-        match child.map(|child| child.stage) {
-            Some(Stage::Asking) => self.executor.tell_if_brief(cx, self.ledger, asker.id.session, id),
-            Some(Stage::Begun) => self.executor.adopt(cx.now, self.ledger, asker.id.session, asker.reader.task, id),
-            Some(Stage::Waiting) | None => {}
         }
         if let Some(attempt) = callee.and_then(|_| self.executor.attempt(asker.id.session, asker.reader.task)) {
             let lsn = self.ledger.appended();
@@ -452,7 +436,6 @@ impl Desk<'_> {
         asker: Asker,
         proposed: TaskId,
         (digest, site, asks): (Digest, Option<CallSite>, Asks),
-        place: Option<usize>,
         record: impl FnOnce(By, Option<Failure>) -> Record,
     ) -> TaskId {
         let ReadId { session, number } = asker.id;
@@ -466,10 +449,7 @@ impl Desk<'_> {
             return proposed;
         };
         let step = replay.attempt.step;
-        let verdict = match place {
-            Some(place) => self.ledger.tables().step(step).map(|it| replay.attempt.consult_children(it, place, digest)),
-            None => replay.consult(cx, self.ledger, Question { branch: replay.attempt.branch, digest, site, asks }),
-        };
+        let verdict = replay.consult(cx, self.ledger, Question { branch: replay.attempt.branch, digest, site, asks });
         let Some(verdict) = verdict else { return proposed };
         let attempt = replay.attempt;
         if let Verdict::New(by) = verdict {
@@ -483,8 +463,7 @@ impl Desk<'_> {
                 (proposed, Some(record(asker.by, Some(Failure::Diverged { function }))))
             }
         };
-        // A child follows from its parent. Were its save awaited, replaying a run of kept ones would take a save each.
-        let is_implied = record.is_none() || (place.is_some() && !attempt.diverged);
+        let is_implied = record.is_none();
         if let Some(record) = record {
             self.ledger.commit(cx, record);
         }

@@ -94,7 +94,7 @@ impl Reception<'_> {
         if let Some(shard) = obstacle.filter(|shard| cx.view.is_quarantined(*shard))
             && desk.reads.indispensable(desk.ledger, read).is_some()
         {
-            desk.reads.close(cx.now, desk.ledger, desk.executor, read);
+            desk.reads.close(desk.ledger, desk.executor, read);
             cx.reply(session, Reply::Stuck { number, reason: Outage::observed(cx.view, shard).to_string() });
         }
     }

@@ -11,7 +11,7 @@ use upwell_protocol::{ActorId, Lsn, Resources, Spec, TaskId};
 pub(super) use self::held::{calls_in_the_way, force_held, hold, must_hold_kills, note_answer, protects, release_held};
 use super::actor::Actor;
 use super::delivery::Delivery;
-use super::job::Job;
+use super::job::{Job, Step};
 use super::record::Errand;
 use super::{Effect, Tables, errands};
 
@@ -234,7 +234,8 @@ fn actors_where(tables: &Tables, test: impl Fn(&Actor) -> bool) -> Vec<ActorId> 
 /// The log may have lost its end, so every session that was under way must recover, and channels are gone.
 pub(super) fn resume(d: &mut Delivery) {
     for (_, job) in d.tables.jobs.open_mut() {
-        let (end, has_children) = (job.indices().end, job.step(0).is_some_and(|step| !step.children.is_empty()));
+        let (end, has_children) =
+            (job.indices().end, job.spec().is_declared_task() && job.step(0).is_some_and(Step::has_submitted));
         let was_in_session = held::protected_since(job).is_some() && !job.spec().runs_ahead;
         match &mut job.actor {
             Some(actor) if was_in_session => actor.unsure_before = end,

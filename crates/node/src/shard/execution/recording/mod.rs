@@ -96,7 +96,7 @@ impl Past {
         let background = job.background();
         let (mut entries, mut input_bytes, mut room) = (0, 0, MAX_RECORDING_BYTES);
         for step in steps().chain(background.map(|it| &it.step)) {
-            entries += 1 + step.history.len() + step.children.len();
+            entries += 1 + step.history.len();
             input_bytes += step.inputs.len();
             room = room.saturating_sub((step.inputs.len() + step.spec.args.len()) as u64);
             if entries > MAX_ENTRIES || input_bytes > MAX_INPUT_BYTES || room == 0 {

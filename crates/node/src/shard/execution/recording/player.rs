@@ -1,11 +1,10 @@
 //! Stands in for a node: gives one worker the orders and the answers that are in a recording, and carries nothing out.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use upwell_protocol::session::{Branch, Finish, Notice, Op, Reply, Request, Run, VALUES_PER_REPLY, is_race};
-use upwell_protocol::{CallerId, Digest, Epoch, Failure, Map, NodeId, ObjectId, Spec, TaskId, Value};
+use upwell_protocol::{CallerId, Digest, Epoch, Failure, Map, NodeId, ObjectId, TaskId, Value};
 use upwell_store::tables::{Answer, Progress, Step};
 
 use super::Past;
@@ -29,10 +28,7 @@ pub struct Player {
     failed: TaskId,
     cursors: Map<TaskId, Cursor>,
     values: Map<ObjectId, Value>,
-    /// A declared task's children that its worker kept to itself, and so are in no history. They are run again.
-    unrun: Map<TaskId, Arc<Spec>>,
-    rerunning: Map<TaskId, Arc<Spec>>,
-    /// Gets that wait for those.
+    /// Gets of values that were not kept.
     waiting: Vec<(u64, Vec<ObjectId>)>,
     has_differed: bool,
     /// The orders that follow a checkpoint. A worker that turns into an image would lose them.
@@ -95,19 +91,18 @@ impl Player {
             }
             let spec = if step.is_cut { step.spec.without_arguments().into() } else { step.spec.clone() };
             let needed = spec.needs.iter().map(|id| values[id].clone()).collect();
-            let run = Run { replaying: true, finished, implied: false, ..Run::implied(spec, needed) };
+            let (implied, gpus, unhurried) = Default::default();
+            let run = Run { spec, values: needed, replaying: true, finished, implied, gpus, unhurried };
             replies.push(Reply::Run(run));
             cursors.insert(task, Cursor::new(step, finished || task == failed));
         }
         let held_back = replies.split_off(first_step.min(replies.len()));
-        let (unrun, rerunning, waiting, has_differed) = Default::default();
+        let (waiting, has_differed) = Default::default();
         Player {
             caller,
             failed,
             cursors,
             values,
-            unrun,
-            rerunning,
             waiting,
             has_differed,
             held_back,
@@ -121,10 +116,9 @@ impl Player {
 
     pub fn handle(&mut self, Request { number, within, confirm, op }: Request) {
         match op {
-            Op::Submit { spec, digest, child, .. } => match child {
-                Some(child) => self.submit_child(number, within, spec, digest, child.place as usize),
-                None => self.make(number, within, spec.id, digest, &format!("call of {}", spec.label)),
-            },
+            Op::Submit { spec, digest, .. } => {
+                self.make(number, within, spec.id, digest, &format!("call of {}", spec.label))
+            }
             Op::Put { id, value, digest, .. } => {
                 self.values.insert(id.result(0), value);
                 self.make(number, within, id, digest, "put");
@@ -193,23 +187,6 @@ impl Player {
         }
     }
 
-    fn submit_child(&mut self, number: u64, within: Option<TaskId>, spec: Arc<Spec>, question: Digest, place: usize) {
-        let cursor = self.cursor(within);
-        let (is_recorded, event) = (cursor.is_some(), cursor.and_then(|it| it.step.children.get(&place).cloned()));
-        let id = match event.map(|event| (event.question == question, event.answer)) {
-            Some((true, Answer::Made(id))) => id,
-            Some(_) => {
-                self.note_difference(format!("{} is called with other arguments", spec.label));
-                spec.id
-            }
-            None => spec.id,
-        };
-        self.unrun.insert(id, Spec { id, ..Spec::clone(&spec) }.into());
-        if is_recorded {
-            self.reply(Reply::Identity { number, id, replaying: true });
-        }
-    }
-
     fn get(&mut self, number: u64, within: Option<TaskId>, objects: Vec<ObjectId>) {
         let met_an_error = digest_of_wait(&objects, objects.len(), true);
         if is_race(&objects) && self.cursor(within).is_some_and(|cursor| cursor.expects(met_an_error)) {
@@ -217,25 +194,13 @@ impl Player {
         }
         let is_sure_of_an_answer = self.cursor(within).is_none_or(|cursor| cursor.is_over);
         for id in &objects {
-            if !self.provide(*id) && is_sure_of_an_answer {
+            if !self.values.contains_key(id) && is_sure_of_an_answer {
                 self.note_difference("it reads a value that was not kept, being too large or unread then".into());
                 self.values.insert(*id, Failure::Expired.into());
             }
         }
         self.waiting.push((number, objects));
         self.answer_gets();
-    }
-
-    /// Returns whether the value is here, or is being computed again.
-    fn provide(&mut self, id: ObjectId) -> bool {
-        if self.values.contains_key(&id) {
-            return true;
-        }
-        let Some(spec) = self.unrun.get(&id.task).cloned() else { return self.rerunning.contains_key(&id.task) };
-        let Some(values) = spec.needs.iter().map(|id| self.values.get(id).cloned()).collect() else { return false };
-        self.rerunning.extend(self.unrun.remove_entry(&id.task));
-        self.reply(Reply::Run(Run::implied(spec, values)));
-        true
     }
 
     fn answer_gets(&mut self) {
@@ -266,10 +231,7 @@ impl Player {
         if task == self.failed {
             return self.cues.push_back(Cue::End);
         }
-        if let Some(spec) = self.rerunning.remove(&task) {
-            self.values.extend(spec.results().zip(finish.results));
-            self.answer_gets();
-        } else if let Some(Cursor { step, .. }) = self.cursors.remove(&task)
+        if let Some(Cursor { step, .. }) = self.cursors.remove(&task)
             && matches!(step.progress, Progress::Finished(digest) if digest != finish.digest)
         {
             self.note_difference(format!("an earlier call of {} gives another reply", step.spec.label));

@@ -1,0 +1,21 @@
+# C5: tasks ran as threads of one process
+
+**How it showed.** With no fault, blocked tasks read each other's globals, variables and working directory, `signal.signal` raised, and one
+task's crash failed its neighbours. A brief declared child overwrote its parent's globals.
+
+**Cause.** Once a node had twelve more workers than cores, it sent a task to a worker whose own was blocked, where a spare thread ran it.
+And a declared task ran its brief children itself.
+
+**Fix.** A worker has one task at a time, on its main thread. Spare threads and [kept children](../kept-children.md) are deleted.
+The number of processes is bounded by the order of work instead (`scheduler/src/local/blocked.rs`). The deepest task starts first, and a task is
+held back while 64 tasks, and four for each core, are blocked at its depth or deeper. They may be waiting for that very task, so the limit
+rises for as long as one is held back, as the square root of the time.
+
+**Tests.** In `tests/bugs/calls`: `blocked_tasks_share_globals.py`, `blocked_tasks_overwrite_results.py`, `task_off_main_thread.py`,
+`crash_fails_blocked_neighbours.py` and `declared_child_overwrites_parents_global.py`. `tests/test_children.py` has a deep tree and a wide one.
+The simulator flags any task that is sent to a busy worker, and the scheduler's own tests have a crowd and a barrier.
+
+**Cost.** A blocked task costs a process and not a thread, so a chain of depth N takes N processes. Every declared child is now logged and
+scheduled like any task. The figures in `docs/` that rest on kept children were not measured again.
+
+**Format.** `Op::Submit` has no `child`, and `Reply::Brief`, `Place::Child`, `Step::children` and the counts of kept children are gone.
