@@ -57,13 +57,13 @@ def run(cluster, *folders, module="library"):
     return versions, set(pids.split())
 
 
-def test_an_upgraded_library_is_loaded_afresh_and_an_unchanged_one_is_not(site, own_cluster):
+def test_an_upgraded_library_is_loaded_afresh_and_no_program_has_the_workers_of_another(site, own_cluster):
     install(site, 1)
     own_cluster.up(1, 1)
-    (first, workers), (second, reused) = run(own_cluster), run(own_cluster)
+    (first, workers), (second, others) = run(own_cluster), run(own_cluster)
     install(site, 2)
     assert (first, second, run(own_cluster)[0]) == ("1", "1", "2")
-    assert workers & reused
+    assert not workers & others
 
 
 def test_a_library_that_the_template_has_loaded_is_upgraded_and_running_actors_carry_on(site, own_cluster):

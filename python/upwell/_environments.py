@@ -7,7 +7,7 @@ from types import ModuleType
 from typing import Any
 
 from upwell._native import digest
-from upwell._process import Attachment, Environment, Package
+from upwell._process import Attachment, Environment, Package, Program
 from upwell._serialization import dumps
 
 # `config` holds time limits for installers, of which there are none.
@@ -49,8 +49,17 @@ def extend(parent: Environment, runtime_env: dict[str, Any], attachment: Attachm
     extended = Environment(parent.key, parent.env_vars | (runtime_env.get("env_vars") or {}), working_dir, modules)
     if extended == parent:
         return parent
-    key = digest(dumps(repr(sorted(extended.describe().items()))))
-    return extended._replace(key=int.from_bytes(key[:8], "little") or 1)
+    return extended._replace(key=_key_of(sorted(extended.describe().items())))
+
+
+def tenant_of(program: Program) -> tuple[int, int]:
+    """Which workers may run the program's code: those that have run no other's, and were started with its variables."""
+    variables = program.environment.env_vars
+    return _key_of((program.job, program.environment.key)), _key_of(sorted(variables.items())) if variables else 0
+
+
+def _key_of(value: object) -> int:
+    return int.from_bytes(digest(dumps(repr(value)))[:8], "little") or 1
 
 
 def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment: Attachment) -> Package:

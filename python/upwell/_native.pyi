@@ -188,6 +188,7 @@ class Recipe:
         fingerprint: bytes,
         resources: dict[str, float],
         placement: Wishes | None,
+        tenant: tuple[int, int],
         max_retries: int,
         on_divergence: str | None,
         deterministic: bool,
@@ -200,6 +201,7 @@ class Recipe:
         fingerprint: bytes,
         resources: dict[str, float],
         placement: Wishes | None,
+        tenant: tuple[int, int],
         max_retries: int,
         on_divergence: str | None,
         deterministic: bool,
@@ -575,8 +577,8 @@ class Session:
         """Connects, and from then on reconnects as needed. `ConnectionError` if nothing answers within seconds."""
 
     @staticmethod
-    def worker(socket: str) -> Session:
-        """Connects to the node's Unix socket."""
+    def worker(socket: str, variables: int) -> Session:
+        """Connects to the node's Unix socket, as a worker that was asked for with these variables."""
 
     @property
     def node_id(self) -> str:

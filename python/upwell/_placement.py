@@ -47,7 +47,6 @@ class Wishes(NamedTuple):
     bundle: int | None
     selectors: list[list[Constraint]]
     priority: int
-    environment: int
 
 
 class Placed(NamedTuple):
@@ -99,7 +98,6 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
         bundle=bundle,
         selectors=[] if group else _selectors(options, strategy, required),
         priority=options.get("priority", 0),
-        environment=environment.key,
     )
     program = program.changed(environment=environment, group=group, cores=cores, is_pinned=is_pinned)
     return Placed(Attachment(attachment.session, program), resources, wishes)

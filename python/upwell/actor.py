@@ -19,7 +19,7 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
-from upwell import _extras, _names, _options, _placement
+from upwell import _environments, _extras, _names, _options, _placement
 from upwell._as_ray import has_own_recovery, is_library_calling
 from upwell._code import Code
 from upwell._ids import ActorID
@@ -98,6 +98,7 @@ class ActorClass(Remote, Generic[_Instance]):
             self._code.fingerprint_in(placed.attachment),
             placed.resources,
             placed.wishes,
+            _environments.tenant_of(placed.attachment.program),
             _extras.crashes_in_a_row(options),
             options.get("on_divergence", attachment.program.on_divergence),
             deterministic,

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
-from upwell import _extras, _options, _placement
+from upwell import _environments, _extras, _options, _placement
 from upwell._code import Code, name_of
 from upwell._native import Recipe
 from upwell._process import Attachment, attached, process
@@ -77,6 +77,7 @@ class RemoteFunction(Remote):
             self._code.fingerprint_in(placed.attachment),
             placed.resources,
             placed.wishes,
+            _environments.tenant_of(placed.attachment.program),
             options.get("max_retries", _options.DEFAULT_RETRIES),
             options.get("on_divergence", attachment.program.on_divergence),
             options.get("deterministic", False),

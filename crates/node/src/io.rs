@@ -6,7 +6,7 @@ use upwell_protocol::events::LogEvent;
 use upwell_protocol::session::{Notice, Reply, Request};
 use upwell_protocol::{
     BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Message, NodeInfo, PartialBlob, Peer, Piece, Purpose,
-    SessionId, Volume,
+    SessionId, Variables, Volume,
 };
 pub use upwell_store::copies::Limits;
 
@@ -63,7 +63,7 @@ pub enum Input {
     BlobDamaged(BlobId),
 
     /// Answers one [`Output::StartWorker`].
-    WorkerStarted(SessionId),
+    WorkerStarted(SessionId, Variables),
     DriverArrived {
         session: SessionId,
         resume: Option<CallerId>,
@@ -125,7 +125,7 @@ pub enum Output {
     RemoveBlob(BlobId),
 
     /// Always answered by [`Input::WorkerStarted`], however many tries that takes.
-    StartWorker,
+    StartWorker(Variables),
     Reply {
         session: SessionId,
         reply: Reply,

@@ -139,8 +139,10 @@ impl Node {
 
             Input::Command(Command::Forget(node)) => self.coordinator.forget(now, node),
 
-            Input::WorkerStarted(session) if self.is_leaving() => self.commons.outbox.push(Output::Close(session)),
-            Input::WorkerStarted(session) => self.shards.admit_worker(now, &mut self.commons, session),
+            Input::WorkerStarted(session, _) if self.is_leaving() => self.commons.outbox.push(Output::Close(session)),
+            Input::WorkerStarted(session, variables) => {
+                self.shards.admit_worker(now, &mut self.commons, session, variables)
+            }
             Input::DriverArrived { session, resume } => {
                 self.shards.admit_driver(now, &mut self.commons, session, resume)
             }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use upwell_protocol::session::{Notice, Reply, Request};
 use upwell_protocol::watch::{Account, Query, Subject, What};
 use upwell_protocol::{
-    BlobId, CallerId, Durability, Epoch, Map, SessionId, ShardChange, ShardId, Time, Value, View, earliest,
+    BlobId, CallerId, Durability, Epoch, Map, SessionId, ShardChange, ShardId, Time, Value, Variables, View, earliest,
 };
 use upwell_store::copies::Contents;
 
@@ -246,13 +246,13 @@ impl Shards {
         self.led.insert(id, Shard::recover(cx, first, inheritance, saved));
     }
 
-    pub fn admit_worker(&mut self, now: Time, commons: &mut Commons, session: SessionId) {
+    pub fn admit_worker(&mut self, now: Time, commons: &mut Commons, session: SessionId, variables: Variables) {
         let home = commons.outbox.me.node.shard();
         if !self.led.contains_key(&home) {
             return commons.outbox.push(Output::Close(session));
         }
         self.sessions.insert(session, Attachment { shard: home, has_asked: false });
-        self.with(now, commons, home, |shard, cx| shard.reception().admit_worker(cx, session));
+        self.with(now, commons, home, |shard, cx| shard.reception().admit_worker(cx, session, variables));
     }
 
     /// A driver whose shard is not here is told where it is.

@@ -59,7 +59,20 @@ pub struct Demand {
     pub terms: Terms,
     /// `None` for the default: an actor fails if a call that it has answered differs, unless it has a GPU. All else goes on.
     pub on_divergence: Option<OnDivergence>,
+    pub tenant: Tenant,
 }
+
+/// Whom a worker's process serves, from its first job until it ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenant {
+    /// A hash of one program, and of one of its environments.
+    pub program: u64,
+    pub variables: Variables,
+}
+
+/// A hash of the environment variables that a process is started with, besides its node's. The default is for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Variables(pub u64);
 
 /// What becomes of a job whose replay differs from what it did before. Its driver is warned either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

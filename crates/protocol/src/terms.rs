@@ -19,8 +19,6 @@ pub struct Conditions {
     pub seat: Option<Seat>,
     /// The first that some node satisfies is the one that counts.
     pub selectors: Vec<Selector>,
-    /// Tasks share a process only if they have the same. It is 0 for their driver's own.
-    pub environment: u64,
     pub when_busy: WhenBusy,
     /// Those that have found that they cannot restore the job's image.
     pub unfit: Vec<Peer>,
@@ -51,7 +49,6 @@ static USUAL: Conditions = Conditions {
     priority: Reverse(0),
     seat: None,
     selectors: Vec::new(),
-    environment: 0,
     when_busy: WhenBusy::Wait,
     unfit: Vec::new(),
 };

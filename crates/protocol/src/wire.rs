@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::debug::{Finding, Inquiry};
 use crate::session::{Reply, Request};
 use crate::watch::{Observation, Query};
-use crate::{BlobId, CallerId, Command, Peer, Status};
+use crate::{BlobId, CallerId, Command, Peer, Status, Variables};
 
 /// The first frame on every connection, from the side that opened it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,8 +19,8 @@ pub enum Hello {
     Node(Peer),
     /// [`ClientFrame`]s follow, and [`NodeFrame`]s come back. `resume` is set by a driver that has been here before.
     Driver { resume: Option<CallerId> },
-    /// As for a driver. Only on the Unix socket.
-    Worker,
+    /// As for a driver. Only on the Unix socket, from a process that was asked for with these variables.
+    Worker(Variables),
     /// Answered by one [`NodeFrame::Status`]. A large cluster's view is large, so it is left out unless it is later.
     Status { view_after: u64 },
     /// Answered like [`Hello::Status`]. Later statuses show what came of it.

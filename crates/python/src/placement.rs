@@ -24,7 +24,6 @@ pub struct Wishes {
     bundle: Option<u32>,
     selectors: Vec<Constraints>,
     priority: i8,
-    environment: u64,
 }
 
 fn selector(constraints: Constraints) -> Selector {
@@ -34,7 +33,7 @@ fn selector(constraints: Constraints) -> Selector {
 impl Wishes {
     /// A demand for nothing but these.
     pub fn into_demand(self) -> PyResult<Demand> {
-        let Wishes { spread, node, soft, impatient, group, bundle, selectors, priority, environment } = self;
+        let Wishes { spread, node, soft, impatient, group, bundle, selectors, priority } = self;
         let placement = match node {
             Some(node) => Placement::Node { node: parse_id(&node)?, soft },
             None if spread => Placement::Spread,
@@ -48,9 +47,7 @@ impl Wishes {
         let seat =
             group.as_deref().map(parse_id::<ObjectId>).transpose()?.map(|id| Seat { group: id.task.group(), bundle });
         let selectors = selectors.into_iter().map(selector).collect();
-        let terms =
-            Conditions { priority: Reverse(priority), seat, selectors, environment, when_busy, unfit: Vec::new() }
-                .into();
+        let terms = Conditions { priority: Reverse(priority), seat, selectors, when_busy, unfit: Vec::new() }.into();
         Ok(Demand { placement, terms, ..Demand::default() })
     }
 }

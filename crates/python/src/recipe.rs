@@ -3,7 +3,7 @@
 #![allow(clippy::too_many_arguments, reason = "these are the options of a remote function or class")]
 
 use pyo3::prelude::*;
-use upwell_protocol::{ActorOptions, Demand, Extras, Flow, Kind, Name, OnDivergence};
+use upwell_protocol::{ActorOptions, Demand, Extras, Flow, Kind, Name, OnDivergence, Tenant, Variables};
 
 use crate::placement::{BundleParts, Wishes, group_spec};
 use crate::refs::ObjectRef;
@@ -21,12 +21,13 @@ impl Recipe {
         fingerprint: &[u8],
         resources: Amounts,
         placement: Option<Wishes>,
+        tenant: (u64, u64),
         max_retries: i64,
         on_divergence: Option<&str>,
         deterministic: bool,
         returns: u32,
     ) -> PyResult<Self> {
-        let kind = Kind::Task(demand(resources, placement, max_retries, on_divergence)?);
+        let kind = Kind::Task(demand(resources, placement, tenant, max_retries, on_divergence)?);
         Ok(Recipe(upwell_client::Recipe::with_code(label, kind, code.0.clone(), fingerprint, returns, deterministic)))
     }
 
@@ -37,6 +38,7 @@ impl Recipe {
         fingerprint: &[u8],
         resources: Amounts,
         placement: Option<Wishes>,
+        tenant: (u64, u64),
         max_retries: i64,
         on_divergence: Option<&str>,
         deterministic: bool,
@@ -46,7 +48,7 @@ impl Recipe {
         let returns = u32::from(name.is_some());
         let name = name.map(|(key, handle)| Name { key, handle: handle.into() });
         let kind = Kind::Actor(
-            demand(resources, placement, max_retries, on_divergence)?,
+            demand(resources, placement, tenant, max_retries, on_divergence)?,
             Box::new(ActorOptions { name, detached, group: None }),
         );
         Ok(Recipe(upwell_client::Recipe::with_code(label, kind, code.0.clone(), fingerprint, returns, deterministic)))
@@ -106,12 +108,14 @@ impl Recipe {
 fn demand(
     resources: Amounts,
     wishes: Option<Wishes>,
+    (program, variables): (u64, u64),
     max_retries: i64,
     on_divergence: Option<&str>,
 ) -> PyResult<Demand> {
     let on_divergence = on_divergence.map(|it| if it == "fail" { OnDivergence::Fail } else { OnDivergence::GoOn });
     let max_retries = u32::try_from(max_retries).unwrap_or(u32::MAX);
     Ok(Demand {
+        tenant: Tenant { program, variables: Variables(variables) },
         resources: resources_from(resources),
         max_retries,
         on_divergence,

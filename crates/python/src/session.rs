@@ -9,7 +9,7 @@ use pyo3::types::{PyBytes, PyDict, PyList};
 use pyo3::{IntoPyObjectExt, prelude::*};
 use upwell_client::{self as client, Error, Outgoing, RECONNECT_TIMEOUT, Worker};
 use upwell_protocol::session::{NodeReport, Warning};
-use upwell_protocol::{Flow, Layout, Set, codec};
+use upwell_protocol::{Flow, Layout, Set, Variables, codec};
 
 use crate::host::{Interpreter, OrRaise};
 use crate::payload::{self, Failure, Source};
@@ -75,8 +75,8 @@ impl Session {
     }
 
     #[staticmethod]
-    fn worker(py: Python, socket: &str) -> PyResult<Py<Self>> {
-        let client = py.detach(|| Worker::connect(socket)).or_raise()?;
+    fn worker(py: Python, socket: &str, variables: u64) -> PyResult<Py<Self>> {
+        let client = py.detach(|| Worker::connect(socket, Variables(variables))).or_raise()?;
         let session = Self::install(py, client)?;
         inputs::record_for(&session.get().client);
         title::begin();

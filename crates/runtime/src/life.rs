@@ -446,7 +446,7 @@ impl<C: Core> Life<C> {
                 }
             }
             Output::RemoveBlob(blob) => self.blobs.remove(blob),
-            Output::StartWorker => self.sessions.template.fork(now),
+            Output::StartWorker(variables) => self.sessions.template.fork(now, variables),
             Output::Reply { session, reply } => self.sessions.reply(now, session, reply, &self.blobs, inbox),
             Output::Close(session) => {
                 self.sessions.close(session);

@@ -18,7 +18,7 @@ pub use bundles::{RunTime, RunTimes};
 pub use gang::{Room, arrange};
 pub use global::Global;
 pub use local::{Local, Mobility};
-pub use pool::{Pool, Tenant};
+pub use pool::Pool;
 pub use recovery::{LaneLimits, RecoveryLane};
 pub use silence::SilenceDetector;
 pub use uplink::{Asker, Reach, Reporter, Schedulers};

@@ -1,12 +1,15 @@
-//! The worker processes that run tasks: which one takes the next, and how many there should be. Each runs one at a time.
+//! The worker processes that run tasks: which one takes the next, and how many there should be. Each runs one task at
+//! a time, and serves one tenant for life.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use upwell_protocol::{CallerId, Duration, SessionId, Time};
+use upwell_protocol::{Duration, SessionId, Tenant, Time, Variables};
 
-/// Idle workers kept ready, so that a task seldom waits for a fork.
+/// Unused workers kept ready, so that a job seldom waits for a fork.
 const SPARE_PROCESSES: usize = 2;
 const MAX_WARM_PROCESSES: usize = 64;
+/// With this many more idle workers than cores, none of which a task may have, the one that it gets replaces one of them.
+const MAX_EXTRA_IDLE: usize = 16;
 const IDLE_LIFE: Duration = Duration::from_secs(30);
 
 pub struct Pool {
@@ -15,109 +18,185 @@ pub struct Pool {
     workers: BTreeMap<SessionId, Worker>,
     /// Those that have run nothing are first, and the most recently used is last.
     idle: VecDeque<SessionId>,
-    starting: usize,
+    /// Those that were replaced, and are to be stopped.
+    replaced: Vec<SessionId>,
+    starting: BTreeMap<Variables, usize>,
+    /// How many jobs have found no worker since the last [`Pool::poll_starts`].
+    wanted: BTreeMap<Variables, usize>,
 }
 
-/// A driver, and one of its program's environments.
-pub type Tenant = (CallerId, u64);
-
 struct Worker {
-    /// Whose task it last took. A process has one program's modules, directory and variables at a time.
+    variables: Variables,
+    /// `None` if it has run nothing.
     tenant: Option<Tenant>,
-    active_at: Time,
+    idle_since: Time,
 }
 
 impl Pool {
     pub fn new(cores: usize) -> Self {
-        Pool { warm: cores.min(MAX_WARM_PROCESSES), workers: BTreeMap::new(), idle: VecDeque::new(), starting: 0 }
+        let (workers, idle, replaced, starting, wanted) = Default::default();
+        Pool { warm: cores.min(MAX_WARM_PROCESSES), workers, idle, replaced, starting, wanted }
     }
 
-    pub fn add(&mut self, now: Time, session: SessionId) {
-        self.starting = self.starting.saturating_sub(1);
-        self.workers.insert(session, Worker { tenant: None, active_at: now });
+    pub fn add(&mut self, now: Time, session: SessionId, variables: Variables) {
+        self.starting.entry(variables).and_modify(|count| *count -= 1);
+        self.starting.retain(|_, count| *count > 0);
+        self.workers.insert(session, Worker { variables, tenant: None, idle_since: now });
         self.idle.push_front(session);
     }
 
     pub fn remove(&mut self, session: SessionId) {
         self.workers.remove(&session);
         self.idle.retain(|idle| *idle != session);
+        self.replaced.retain(|replaced| *replaced != session);
     }
 
-    /// The warmest idle worker.
+    fn unused(&self, variables: Variables) -> impl Iterator<Item = usize> {
+        let unused = self.idle.iter().map(|session| &self.workers[session]).take_while(|it| it.tenant.is_none());
+        unused.enumerate().filter(move |(_, worker)| worker.variables == variables).map(|(place, _)| place)
+    }
+
+    /// The one that has waited longest. If there is none, one is started.
+    fn take_unused(&mut self, variables: Variables) -> Option<SessionId> {
+        let place = self.unused(variables).last();
+        if place.is_none() {
+            *self.wanted.entry(variables).or_default() += 1;
+        }
+        self.idle.remove(place?)
+    }
+
+    /// The tenant's warmest idle worker, or else an unused one.
     pub fn claim_for_task(&mut self, tenant: Tenant) -> Option<SessionId> {
-        let session = self.idle.pop_back()?;
+        if let Some(place) = self.idle.iter().rposition(|session| self.workers[session].tenant == Some(tenant)) {
+            return self.idle.remove(place);
+        }
+        let session = self.take_unused(tenant.variables)?;
         self.workers.entry(session).and_modify(|worker| worker.tenant = Some(tenant));
+        let coldest = self.idle.iter().position(|session| self.workers[session].tenant.is_some());
+        if let Some(place) = coldest.filter(|place| self.idle.len() - place > self.warm + MAX_EXTRA_IDLE) {
+            let replaced = self.idle[place];
+            self.remove(replaced);
+            self.replaced.push(replaced);
+        }
         Some(session)
     }
 
-    /// The coldest idle worker, which leaves the pool.
-    pub fn claim_for_actor(&mut self) -> Option<SessionId> {
-        let session = self.idle.pop_front()?;
-        self.workers.remove(&session);
-        Some(session)
-    }
-
-    /// A worker that has run nothing, which leaves the pool. A process chooses its GPUs once, when it first uses any.
-    pub fn claim_unused(&mut self) -> Option<SessionId> {
-        self.idle.front().filter(|session| self.workers[session].tenant.is_none())?;
-        self.claim_for_actor()
+    /// A worker that has run nothing, which leaves the pool.
+    pub fn claim_unused(&mut self, variables: Variables) -> Option<SessionId> {
+        self.take_unused(variables).inspect(|session| _ = self.workers.remove(session))
     }
 
     pub fn finish(&mut self, now: Time, session: SessionId) {
         if let Some(worker) = self.workers.get_mut(&session) {
-            worker.active_at = now;
+            worker.idle_since = now;
             self.idle.push_back(session);
         }
     }
 
-    /// How many workers to start now, given how many jobs could claim none.
-    pub fn poll_starts(&mut self, waiting: usize) -> usize {
-        let spare = if self.warm == 0 { 0 } else { SPARE_PROCESSES };
+    /// The workers to start now. Every job that lacks one must have tried to claim one since the last call.
+    pub fn poll_starts(&mut self) -> Vec<Variables> {
+        let plain = Variables::default();
+        let spare = if self.warm == 0 { 0 } else { SPARE_PROCESSES }.saturating_sub(self.unused(plain).count());
         let lacking =
-            (waiting + spare.saturating_sub(self.idle.len())).max(self.warm.saturating_sub(self.workers.len()));
-        let starts = lacking.saturating_sub(self.starting);
-        self.starting += starts;
+            (self.wanted.remove(&plain).unwrap_or(0) + spare).max(self.warm.saturating_sub(self.workers.len()));
+        let mut starts = Vec::new();
+        for (variables, lacking) in std::mem::take(&mut self.wanted).into_iter().chain([(plain, lacking)]) {
+            let starting = self.starting.get(&variables).copied().unwrap_or(0);
+            if lacking > starting {
+                self.starting.insert(variables, lacking);
+                starts.resize(starts.len() + lacking - starting, variables);
+            }
+        }
         starts
     }
 
-    pub fn deadline(&self) -> Option<Time> {
-        let has_too_many = self.idle.len() > self.warm.max(SPARE_PROCESSES);
-        self.idle.front().filter(|_| has_too_many).map(|session| self.workers[session].active_at + IDLE_LIFE)
+    /// The next worker to stop if it stays idle. The spare ones are never stopped, since they would be started again.
+    fn surplus(&self) -> Option<SessionId> {
+        if self.idle.len() <= self.warm.max(SPARE_PROCESSES) {
+            return None;
+        }
+        let unused = self.idle.iter().take_while(|session| self.workers[session].tenant.is_none()).count();
+        let is_spare = |place: &usize| self.unused(Variables::default()).take(SPARE_PROCESSES).any(|it| it == *place);
+        let oldest_unused = (0..unused).rfind(|place| !is_spare(place));
+        let candidates = oldest_unused.into_iter().chain([unused]).filter_map(|place| self.idle.get(place));
+        candidates.copied().min_by_key(|session| self.workers[session].idle_since)
     }
 
-    /// A worker that has been idle long enough to be stopped.
+    pub fn deadline(&self) -> Option<Time> {
+        self.surplus().map(|session| self.workers[&session].idle_since + IDLE_LIFE)
+    }
+
+    /// A worker that is to be stopped.
     pub fn poll_retirement(&mut self, now: Time) -> Option<SessionId> {
-        self.deadline().filter(|deadline| *deadline <= now).and_then(|_| self.claim_for_actor())
+        self.replaced.pop().or_else(|| {
+            let session = self.surplus().filter(|session| self.workers[session].idle_since + IDLE_LIFE <= now)?;
+            self.remove(session);
+            Some(session)
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use upwell_protocol::{Epoch, ShardId};
-
     use super::*;
 
-    const TENANT: Tenant = (CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, 0);
+    const PLAIN: Variables = Variables(0);
 
-    #[test]
-    fn a_task_never_joins_another() {
-        let mut pool = Pool::new(1);
-        for session in 0..1000 {
-            pool.add(Time(0), SessionId(session));
-            assert_eq!(pool.claim_for_task(TENANT), Some(SessionId(session)));
+    fn tenant(program: u64) -> Tenant {
+        Tenant { program, variables: PLAIN }
+    }
+
+    /// Starts workers as the pool asks, until the tenant has one.
+    fn claim(pool: &mut Pool, forked: &mut u64, tenant: Tenant) -> SessionId {
+        loop {
+            let claimed = pool.claim_for_task(tenant);
+            for variables in pool.poll_starts() {
+                *forked += 1;
+                pool.add(Time(0), SessionId(*forked), variables);
+            }
+            if let Some(session) = claimed {
+                return session;
+            }
         }
-        assert_eq!(pool.claim_for_task(TENANT), None);
     }
 
     #[test]
-    fn a_job_that_needs_an_unused_worker_gets_one_started_although_others_are_idle() {
-        let mut pool = Pool::new(4);
-        let sessions = || (0..4).map(SessionId);
-        sessions().for_each(|session| pool.add(Time(0), session));
-        sessions().for_each(|_| _ = pool.claim_for_task(TENANT));
-        sessions().for_each(|session| pool.finish(Time(0), session));
-        assert_eq!((pool.claim_unused(), pool.poll_starts(1)), (None, 1));
-        pool.add(Time(0), SessionId(4));
-        assert_eq!(pool.claim_unused(), Some(SessionId(4)));
+    fn a_task_never_joins_another() {
+        let (mut pool, mut forked) = (Pool::new(1), 0);
+        let claimed: BTreeMap<_, _> = (0..1000).map(|_| (claim(&mut pool, &mut forked, tenant(0)), ())).collect();
+        assert_eq!(claimed.len(), 1000);
+    }
+
+    #[test]
+    fn a_worker_serves_one_tenant_and_never_an_actor_after_it() {
+        let (mut pool, mut forked) = (Pool::new(1), 0);
+        let first = claim(&mut pool, &mut forked, tenant(1));
+        pool.finish(Time(0), first);
+        assert_ne!(claim(&mut pool, &mut forked, tenant(2)), first);
+        assert!(std::iter::from_fn(|| pool.claim_unused(PLAIN)).all(|session| session != first));
+        assert_eq!(claim(&mut pool, &mut forked, tenant(1)), first);
+    }
+
+    #[test]
+    fn a_job_with_variables_gets_a_worker_that_was_started_with_them() {
+        let (mut pool, variables) = (Pool::new(4), Variables(7));
+        (0..4).for_each(|session| pool.add(Time(0), SessionId(session), PLAIN));
+        assert_eq!((pool.claim_unused(variables), pool.poll_starts()), (None, vec![variables]));
+        assert_eq!((pool.claim_unused(variables), pool.poll_starts()), (None, vec![]));
+        pool.add(Time(0), SessionId(4), variables);
+        assert_eq!(pool.claim_unused(variables), Some(SessionId(4)));
+    }
+
+    #[test]
+    fn programs_that_come_and_go_leave_few_workers_behind() {
+        let (mut pool, mut forked) = (Pool::new(2), 0);
+        for program in 0..1000 {
+            let session = claim(&mut pool, &mut forked, tenant(program));
+            pool.finish(Time(0), session);
+            while pool.poll_retirement(Time(0)).is_some() {}
+        }
+        assert!(pool.workers.len() <= 2 + MAX_EXTRA_IDLE + SPARE_PROCESSES + 1, "{}", pool.workers.len());
+        while pool.poll_retirement(Time(0) + IDLE_LIFE).is_some() {}
+        assert_eq!((pool.workers.len(), pool.poll_starts(), pool.deadline()), (2, vec![], None));
     }
 }

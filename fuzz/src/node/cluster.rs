@@ -136,7 +136,7 @@ impl Cluster {
             Output::Disk(volume, DiskOp::Sync { ticket }) => Input::Synced { volume, ticket },
             Output::Replay(replay) => Input::Replayed(replay.run()),
             Output::PersistBlob { blob, .. } | Output::MirrorBlob(blob) => Input::BlobPersisted(blob),
-            Output::StartWorker => Input::WorkerStarted(self.open_session(node)),
+            Output::StartWorker(variables) => Input::WorkerStarted(self.open_session(node), variables),
             Output::Dismiss(session) if self.clients.remove(&session).is_some() => {
                 Input::Closed { session, for_good: false }
             }

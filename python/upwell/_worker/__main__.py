@@ -1,7 +1,8 @@
-"""The template. Its node starts it with a control socket as stdin, and sends one byte for each worker that it wants.
+"""The template. Its node starts it with a control socket as stdin, and sends a request for each worker that it wants.
 It is told, by the same socket, of each worker's pipes and of how each ends.
 
 It has no threads and runs no user code, so forking it is safe, and all that it has imported is shared by its workers.
+Workers that need variables of their own are forked by further templates: see `templates`.
 """
 
 import contextlib
@@ -22,8 +23,8 @@ from upwell._worker import classes, exits, inputs, randomness
 from upwell._worker.checkpoints import origins
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
+from upwell._worker.templates import REQUEST, VARIABLE, Origin, Templates
 
-_FORK = ord("F")
 _FORK_RETRY_S = 0.1
 _SIGNAL_CHECK_S = 2.0
 """A signal that comes just before a wait begins is not handled until that ends."""
@@ -35,6 +36,10 @@ _ENDED = 0
 def main() -> None:
     socket = os.environ["UPWELL_SOCKET"]
     control, variables = os.dup(0), dict(os.environ)
+    node, reports = os.getppid(), control
+    if starter := os.environ.pop(VARIABLE, None):
+        _native.die_with_parent()
+        node, reports = map(int, starter.split())
     with open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -42,20 +47,41 @@ def main() -> None:
     classes.make_ids_repeatable()
     preload()
     # Listing the modules writes to the page of each one's name, which a worker would have to copy.
-    node, template, surroundings = os.getppid(), os.getpid(), Surroundings()
-    signal.signal(signal.SIGCHLD, lambda *_: _report_ends(control))
-    _report_ends(control)
+    template, surroundings = os.getpid(), Surroundings()
+    others = None if starter else Templates(variables, reports)
+    signal.signal(signal.SIGCHLD, lambda *_: _report_ends(reports))
+    _report_ends(reports)
+    if starter:
+        with contextlib.suppress(OSError):
+            os.write(control, b"R")
+    while (keys := _await_requests(control, others, surroundings, variables)) is not None:
+        for origin in others.poll(keys) if others else [Origin(key, has_variables=True) for key in keys]:
+            if _fork() == 0:
+                if others:
+                    others.close(origin)
+                else:
+                    os.close(control)
+                surroundings.origin = origin
+                _become_worker(socket, reports, (node, template), surroundings)
+    if starter:  # Its workers would die with it.
+        with contextlib.suppress(ChildProcessError):
+            while True:
+                os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
+                _report_ends(reports)
+
+
+def _await_requests(
+    control: int, others: Templates | None, surroundings: Surroundings, variables: dict[str, str]
+) -> list[int] | None:
+    """None once no more will come."""
+    watched = [control, *(each.fileno() for each in (others.sockets() if others else []))]
+    if control not in select.select(watched, [], [], _SIGNAL_CHECK_S)[0]:
+        return []
+    if surroundings.preloaded.are_outdated():
+        _start_again(control, variables)
     with contextlib.suppress(ConnectionResetError):
-        while True:
-            if not select.select([control], [], [], _SIGNAL_CHECK_S)[0]:
-                continue
-            if surroundings.preloaded.are_outdated():
-                _start_again(control, variables)
-            if not (requests := os.read(control, 4096)):
-                return
-            for _ in range(requests.count(_FORK)):
-                if _fork() == 0:
-                    _become_worker(socket, control, (node, template), surroundings)
+        return [key for (key,) in REQUEST.iter_unpack(os.read(control, 512 * REQUEST.size))] or None
+    return None
 
 
 def _report_ends(control: int) -> None:

@@ -8,14 +8,6 @@ from __future__ import annotations
 
 import os
 import sys
-from importlib.machinery import PathFinder
-from typing import TYPE_CHECKING
-
-if TYPE_CHECKING:
-    from collections.abc import Iterable
-
-# A file system's clock is coarser than ours.
-_CLOCK_SLACK_S = 0.05
 
 
 class Preloaded:
@@ -35,12 +27,6 @@ class Preloaded:
         return bool(changed) and "upwell" not in changed
 
 
-def any_outdated(names: Iterable[str], loaded_since: float) -> bool:
-    """Whether the file of one of these modules has been touched since then, or `sys.path` now leads to another."""
-    files = ((name, file) for name in names if (file := _file_of(name)))
-    return any(_has_changed(file, loaded_since) or _is_shadowed(name, file) for name, file in files)
-
-
 def _file_of(name: str) -> str | None:
     # Not by getattr, which would set off a lazy module.
     try:
@@ -57,18 +43,3 @@ def _stamp(file: str) -> tuple[int, int, int] | None:
     except OSError:
         return None
     return status.st_ino, status.st_size, status.st_mtime_ns
-
-
-def _has_changed(file: str, since: float) -> bool:
-    try:
-        # An installer may give a new file an old time of modification, but not an old time of change.
-        return os.stat(file).st_ctime > since - _CLOCK_SLACK_S
-    except NotADirectoryError:  # It is inside an archive.
-        return _has_changed(os.path.dirname(file), since)
-    except OSError:
-        return True
-
-
-def _is_shadowed(name: str, file: str) -> bool:
-    found = None if "." in name else PathFinder.find_spec(name)
-    return found is not None and found.origin is not None and os.path.realpath(found.origin) != os.path.realpath(file)

@@ -63,7 +63,7 @@ def listen(performer: Performer) -> None:
 def _is_importing(frame: FrameType | None) -> bool:
     """An import that is cut short can leave a package broken for the worker's later tasks, or swallow the exception.
 
-    So can a change from one program's modules to another's.
+    So can the entering of a program's surroundings.
     """
     while frame and not (frame.f_code is ENTERING or frame.f_code.co_filename.startswith("<frozen importlib.")):
         frame = frame.f_back

@@ -11,7 +11,6 @@ from upwell._errors import exception_of, is_error
 from upwell._native import Performer, digest
 from upwell._process import Attachment, process
 from upwell._serialization import forwarded
-from upwell._worker.checkpoints import origins
 from upwell._worker.surroundings import Outdated, Surroundings
 
 if TYPE_CHECKING:
@@ -59,15 +58,7 @@ class Library:
             self._enter(loaded.attachment, loaded.path)
         return loaded
 
-    def load_for_actor(self, payload: Incoming) -> tuple[Loaded, frozenset[str]]:
-        """Afresh, since tasks may have changed the copy that they used. And the modules that they may have changed."""
-        used = frozenset(origins.later_modules() if self._by_content else ())
-        self._by_id.clear()
-        self._by_content.clear()
-        return self.load(payload), used
-
     def _enter(self, attachment: Attachment, path: list[str]) -> None:
-        is_new = not self._surroundings.has_modules_of(attachment)
         try:
             self._surroundings.enter(attachment, path)
         except Outdated:
@@ -76,15 +67,6 @@ class Library:
                 with contextlib.suppress(KeyboardInterrupt):
                     signal.pause()
         process.attachment = attachment
-        if is_new:
-            self._forget_what_lost_its_modules()
-
-    def _forget_what_lost_its_modules(self) -> None:
-        """Such code would use one copy of a module while its imports, and pickle, found another."""
-        for cache in self._by_id, self._by_content:
-            for key, loaded in list(cache.items()):
-                if not self._surroundings.has_modules_of(loaded.attachment):
-                    cache.pop(key, None)
 
 
 ENTERING = Library._enter.__code__

@@ -49,7 +49,8 @@ _is_worth_a_look = Recorder.is_worth_a_look
 class Worker:
     def __init__(self, socket: str, surroundings: Surroundings) -> None:
         process.is_worker = True
-        self._session = Session.worker(socket)
+        self._session = Session.worker(socket, surroundings.origin.key)
+        self._origin = surroundings.origin
         self._library = Library(self._session, surroundings)
         self._output = Output(self._session)
         self._performer = Performer(self._session)
@@ -248,6 +249,7 @@ class Worker:
             if _errors.is_error(checkpoint):
                 raise _errors.exception_of(checkpoint)
             if restoring.is_image(checkpoint):
+                self._origin.close()
                 restoring.restore(self._session, self._snapshots.capturer, order, checkpoint, self._past_turns)
             code = checkpoints.code_of(checkpoint)
             (payload,) = self._session.get([code], None)
@@ -266,8 +268,8 @@ class Worker:
 
     def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> HostedActor:
         self._output.driver = order.driver  # A module may print as it is imported.
-        loaded, used_modules = self._library.load_for_actor(payload)
+        loaded = self._library.load(payload)
         self._output.owner = loaded.target.__name__
-        checkpointer = checkpoints.Checkpointer(loaded.target, code, loaded.definitions, used_modules)
+        checkpointer = checkpoints.Checkpointer(loaded.target, code, loaded.definitions, frozenset())
         process.actor = HostedActor(order, checkpointer, loaded, self, self._past_turns)
         return process.actor

@@ -1,4 +1,4 @@
-# Bug C6: open.
+# Bug C6: fixed.
 """A task and an actor are given TZ and TMPDIR in their `runtime_env`. No fault. The process has read such settings
 before they are set, so both give the wrong hour, and the task the wrong folder. They should behave as a process that
 was started with them."""

@@ -1,4 +1,4 @@
-# Bug C6: open.
+# Bug C6: fixed.
 """One program's tasks lower the decimal precision and set a variable, and it ends. No fault. A second program's
 tasks run in the same processes, compute 0.333 for 1/3 and see that variable. Each program should get processes that
 no other has used."""

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 use std::{sync::Arc, thread};
 
 use upwell_link::Address;
+use upwell_protocol::Variables;
 use upwell_protocol::wire::Hello;
 use upwell_session::Role;
 
@@ -44,10 +45,10 @@ pub fn driver(host: &impl Host, address: &Address, reconnect_timeout: Duration) 
     Ok(Dialled { role, connection, roaming, alarm })
 }
 
-pub fn worker(socket: &str) -> Result<Dialled, Error> {
+pub fn worker(socket: &str, variables: Variables) -> Result<Dialled, Error> {
     let alarm = Arc::new(Alarm::new()?);
     nudge::listen();
-    let connection = Connection::local(socket, &Hello::Worker, Some(WORKER_TIMEOUT), &alarm)?;
+    let connection = Connection::local(socket, &Hello::Worker(variables), Some(WORKER_TIMEOUT), &alarm)?;
     Ok(Dialled { role: Role::Worker, connection, roaming: None, alarm })
 }
 

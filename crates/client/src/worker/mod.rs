@@ -14,7 +14,7 @@ use std::mem;
 use std::time::{Duration, Instant};
 
 use upwell_protocol::session::{Finish, Op};
-use upwell_protocol::{Digest, Failure, INLINE_LIMIT_BYTES, Kind, Spec, codec};
+use upwell_protocol::{Digest, Failure, INLINE_LIMIT_BYTES, Kind, Spec, Variables, codec};
 use upwell_session::Context;
 
 use crate::state::State;
@@ -59,8 +59,8 @@ impl Inputs {
 
 impl Worker<'_> {
     /// A worker's session ends with its node.
-    pub fn connect(socket: &str) -> Result<Session, Error> {
-        Session::new(dial::worker(socket)?).inspect(last_words::listen)
+    pub fn connect(socket: &str, variables: Variables) -> Result<Session, Error> {
+        Session::new(dial::worker(socket, variables)?).inspect(last_words::listen)
     }
 
     /// One thread takes all of a worker's orders. A run becomes its step.

@@ -8,7 +8,7 @@ use crate::fake::*;
 fn start() -> (Node, Session, Wire) {
     let node = Node::alone(Place::SameMachine, Durability::Disk);
     let socket = node.socket.clone();
-    let (session, wire) = node.attach(|| Worker::connect(&socket).unwrap());
+    let (session, wire) = node.attach(|| Worker::connect(&socket, Default::default()).unwrap());
     (node, session, wire)
 }
 

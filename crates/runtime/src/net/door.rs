@@ -319,7 +319,7 @@ impl Porter {
                 false,
             ) => Meeting::Client { connection, hello },
             (Hello::Blobs, false) => Meeting::Blobs(connection),
-            (Hello::Node(_) | Hello::Worker, false) => return,
+            (Hello::Node(_) | Hello::Worker(_), false) => return,
         }));
     }
 

@@ -92,9 +92,11 @@ impl Session {
                 inbox.push(Input::Command(command));
                 (Role::Inquirer, News::StatusWanted { session: id, view_after: 0 })
             }
-            (Hello::Worker, Some(_)) if template.claim_worker(now) => (Role::Worker, Input::WorkerStarted(id).into()),
-            (Hello::Worker, Some(process)) => return process.kill(),
-            (Hello::Worker | Hello::Node(_) | Hello::Blobs, _) => return,
+            (Hello::Worker(variables), Some(_)) if template.claim_worker(now, variables) => {
+                (Role::Worker, Input::WorkerStarted(id, variables).into())
+            }
+            (Hello::Worker(_), Some(process)) => return process.kill(),
+            (Hello::Worker(_) | Hello::Node(_) | Hello::Blobs, _) => return,
         };
         self.role = role;
         inbox.push(news);

@@ -1,8 +1,10 @@
 //! The warm process from which workers are forked.
 //!
-//! Its standard input is a socket, on which each byte `F` asks for one worker. The worker then connects by itself,
-//! to the socket named in `UPWELL_SOCKET`. What comes back on the first socket is for [`super::consoles`].
+//! Its standard input is a socket, on which each eight bytes ask for one worker, and say with which [`Variables`].
+//! The worker then connects by itself, to the socket named in `UPWELL_SOCKET`.
+//! What comes back on the first socket is for [`super::consoles`].
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::os::unix::{net::UnixStream, process::CommandExt};
@@ -13,13 +15,14 @@ use std::{env, io};
 use rustix::net::SendFlags;
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 use tracing::warn;
-use upwell_protocol::{Duration, Time};
+use upwell_protocol::{Duration, Time, Variables};
 
 use crate::mailbox::{Event, Mailbox};
 use crate::os::process::Process;
 use crate::os::threads::{self, Joined, Priority};
 
-const FORK: u8 = b'F';
+/// A write of no more requests than this is never cut short.
+const REQUESTS_PER_WRITE: usize = 256;
 /// Workers give way to the node, but are not starved by whatever else the machine runs.
 const WORKER_NICENESS: i32 = 10;
 /// A replay must see the same order in sets, and a worker has one core however many the machine has.
@@ -40,7 +43,7 @@ pub struct Template {
     /// The control socket of a template that has just been started, for whoever reads its reports.
     pub new_reports: Option<UnixStream>,
     /// Workers that the node has asked for and not yet got.
-    owed: usize,
+    owed: BTreeMap<Variables, usize>,
     /// When to start the template or, if it is running, to ask again.
     retry_at: Time,
     pause: Duration,
@@ -57,24 +60,36 @@ impl Template {
     /// It starts on the first [`Template::poll`].
     pub fn new(command: Vec<OsString>, socket: String, mailbox: Mailbox) -> Self {
         let (retry_at, pause, patience) = (Time::default(), FIRST_PAUSE, FIRST_PATIENCE);
-        Template { command, socket, mailbox, running: None, new_reports: None, owed: 0, retry_at, pause, patience }
+        Template {
+            command,
+            socket,
+            mailbox,
+            running: None,
+            new_reports: None,
+            owed: BTreeMap::new(),
+            retry_at,
+            pause,
+            patience,
+        }
     }
 
-    pub fn fork(&mut self, now: Time) {
-        self.owed += 1;
+    pub fn fork(&mut self, now: Time, variables: Variables) {
+        let is_first = self.owed.is_empty();
+        *self.owed.entry(variables).or_default() += 1;
         if let Some(running) = &self.running {
-            running.ask(1);
-            if self.owed == 1 {
+            running.ask(variables, 1);
+            if is_first {
                 self.retry_at = now + self.patience;
             }
         }
     }
 
     /// Whether a worker that has just connected is wanted. One that was asked for twice may not be.
-    pub fn claim_worker(&mut self, now: Time) -> bool {
-        let wanted = self.owed > 0 && self.running.is_some();
+    pub fn claim_worker(&mut self, now: Time, variables: Variables) -> bool {
+        let wanted = self.owed.contains_key(&variables) && self.running.is_some();
         if wanted {
-            self.owed -= 1;
+            self.owed.entry(variables).and_modify(|count| *count -= 1);
+            self.owed.retain(|_, count| *count > 0);
             (self.pause, self.patience) = (FIRST_PAUSE, FIRST_PATIENCE);
             self.retry_at = now + self.patience;
         }
@@ -89,7 +104,7 @@ impl Template {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        (self.running.is_none() || self.owed > 0).then_some(self.retry_at)
+        (self.running.is_none() || !self.owed.is_empty()).then_some(self.retry_at)
     }
 
     pub fn poll(&mut self, now: Time) {
@@ -98,7 +113,11 @@ impl Template {
         }
         let running = match self.running.take() {
             Some(running) => {
-                warn!("{} worker(s) did not connect within {:?}; asking again", self.owed, self.patience);
+                warn!(
+                    "{} worker(s) did not connect within {:?}; asking again",
+                    self.owed.values().sum::<usize>(),
+                    self.patience
+                );
                 self.patience = (self.patience * 2).min(LONGEST_PATIENCE);
                 running
             }
@@ -110,7 +129,7 @@ impl Template {
                 Err(error) => return self.ended(now, &format!("could not be started: {error}")),
             },
         };
-        running.ask(self.owed);
+        self.owed.iter().for_each(|(variables, count)| running.ask(*variables, *count));
         self.running = Some(running);
         self.retry_at = now + self.patience;
     }
@@ -140,8 +159,11 @@ impl Template {
 
 impl Running {
     /// If this fails, then either the template's end is about to be reported or it will be asked again.
-    fn ask(&self, workers: usize) {
-        let _ = rustix::net::send(&self.control, &vec![FORK; workers], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+    fn ask(&self, Variables(key): Variables, workers: usize) {
+        for requests in vec![key.to_le_bytes(); workers].chunks(REQUESTS_PER_WRITE) {
+            let _ =
+                rustix::net::send(&self.control, requests.as_flattened(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        }
     }
 }
 

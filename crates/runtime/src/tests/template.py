@@ -6,7 +6,7 @@ import socket
 import sys
 
 signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-while os.read(0, 1):
+while os.read(0, 8):
     if os.fork() == 0:
         node = socket.socket(socket.AF_UNIX)
         node.connect("\0" + os.environ["UPWELL_SOCKET"])

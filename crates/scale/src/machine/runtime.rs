@@ -111,7 +111,7 @@ impl Runtime {
             Event::BlobWritten(blob) if self.blobs.contains_key(&blob) => self.input(Input::BlobPersisted(blob), cx),
             Event::WorkerUp => {
                 let session = self.sessions.open(None);
-                self.input(Input::WorkerStarted(session), cx);
+                self.input(Input::WorkerStarted(session, Default::default()), cx);
             }
             Event::FromClient(session, uploads) => self.accept(session, uploads, cx),
             Event::InTray(session, uploads) => {
@@ -285,7 +285,7 @@ impl Runtime {
                 cx.agenda.add(now, Event::BlobArrived(to, content));
             }
             Output::RemoveBlob(blob) => _ = self.blobs.remove(&blob),
-            Output::StartWorker => self.sessions.fork(now, cx),
+            Output::StartWorker(_) => self.sessions.fork(now, cx),
             Output::Favour(_) | Output::Keep(_) => {}
             Output::Close(session) | Output::Dismiss(session) => self.sessions.close(session),
             Output::Channel(workers) => self.sessions.join(workers),

@@ -30,5 +30,12 @@ pub fn demand(
     let resources = seat.map_or(Resources { cpu, ..Resources::default() }, |_| desks(1));
     let (priority, selectors) = (Reverse(wish.priority), wish.selectors());
     let terms = Conditions { priority, seat, selectors, ..Conditions::default() }.into();
-    Demand { resources, placement, max_retries, terms, on_divergence: cx.library[function].on_divergence }
+    Demand {
+        resources,
+        placement,
+        max_retries,
+        terms,
+        tenant: Default::default(),
+        on_divergence: cx.library[function].on_divergence,
+    }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use upwell_node::{Input, Output, Replay};
-use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Time, Volume};
+use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Time, Variables, Volume};
 
 use super::network::Packet;
 use upwell_session::{ChannelId, Signal};
@@ -26,7 +26,7 @@ pub enum HostEvent {
     BlobCopied(BlobId, Bytes),
     RotFound(BlobId),
     Dialled(DriverId, Option<CallerId>),
-    WorkerUp,
+    WorkerUp(Variables),
     FromClient(SessionId, Upload),
     ToWorker(SessionId, Delivery),
     /// To a worker, by a direct channel.

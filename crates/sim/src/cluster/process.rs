@@ -176,11 +176,11 @@ impl Process {
                 self.sessions.insert(session, Session::new(Client::Driver(driver), last_reply));
                 self.input(Input::DriverArrived { session, resume }, cx);
             }
-            HostEvent::WorkerUp => {
+            HostEvent::WorkerUp(variables) => {
                 let session = cx.new_session();
                 let client = Client::Worker(Box::new(Worker::new(Pipe::new(self.life, session))));
                 self.sessions.insert(session, Session::new(client, cx.now()));
-                self.input(Input::WorkerStarted(session), cx);
+                self.input(Input::WorkerStarted(session, variables), cx);
             }
             HostEvent::FromClient(session, upload) => self.accept(session, upload, cx),
             HostEvent::ToWorker(session, delivery) => {
@@ -367,7 +367,9 @@ impl Process {
                 self.blobs.remove(blob);
                 disk.remove_blob(blob);
             }
-            Output::StartWorker => cx.after_about(cx.costs.worker_start, Event::Host(self.life, HostEvent::WorkerUp)),
+            Output::StartWorker(variables) => {
+                cx.after_about(cx.costs.worker_start, Event::Host(self.life, HostEvent::WorkerUp(variables)))
+            }
             Output::Reply { reply: Reply::Terminated(reason), .. } if !reason.contains(PLANTED) => {
                 cx.oracle.flag(Promise::Contract, reason)
             }

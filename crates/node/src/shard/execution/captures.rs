@@ -74,6 +74,7 @@ pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut
     let job = ledger.tables().job(id).expect("it is being staffed");
     let (spec, state) = (job.spec().without_arguments(), job.savepoint().expect("it has one").1.state.clone());
     let has_fallback = job.has_fallback();
+    let tenant = job.demand().tenant;
     let Ok(mut fetched) = ledger.fetch(cx, Waiter::Job(id), vec![state]) else {
         executor.staffing.release(id);
         return true;
@@ -87,7 +88,7 @@ pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut
         ledger.commit(cx, Record::Fail { job: id, failure });
         return true;
     }
-    let Some(worker) = executor.staffing.claim_for_capture() else { return false };
+    let Some(worker) = executor.staffing.claim_unused(tenant) else { return false };
     executor.restoring.insert(worker, id);
     executor.testimony.hand_over(worker);
     cx.reply(

@@ -149,18 +149,13 @@ impl Executor {
                 false => self.checkpoints.withdraw(actor),
             }
         }
-        loop {
-            let mut waiting = self.staffing.take_unstaffed().into_iter();
-            while let Some(job) = waiting.next().or_else(|| self.staffing.start_next(cx.now)) {
-                if !self.staff(cx, ledger, keeper, job) {
-                    self.staffing.await_worker(job);
-                }
-            }
-            match self.staffing.poll_starts() {
-                0 => return,
-                starts => (0..starts).for_each(|_| cx.outbox.push(Output::StartWorker)),
+        let mut waiting = self.staffing.take_unstaffed().into_iter();
+        while let Some(job) = waiting.next().or_else(|| self.staffing.start_next(cx.now)) {
+            if !self.staff(cx, ledger, keeper, job) {
+                self.staffing.await_worker(job);
             }
         }
+        self.staffing.poll_starts().into_iter().for_each(|variables| cx.outbox.push(Output::StartWorker(variables)));
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -203,17 +198,12 @@ impl Executor {
             self.staffing.release(id);
             return true;
         };
-        let (environment, gpus) = (job.demand().terms.environment, self.staffing.local.gpus_of(id));
-        let tenant = (job.spec().driver, environment);
+        let (tenant, gpus) = (job.demand().tenant, self.staffing.local.gpus_of(id));
         if job.actor.is_some() {
             if self.backoffs.contains_key(&id) {
                 return false;
             }
-            let claimed = match job.is_captured() {
-                true => self.staffing.claim_for_capture(),
-                false => self.staffing.claim_for_actor(&gpus, environment),
-            };
-            let Some(session) = claimed else { return false };
+            let Some(session) = self.staffing.claim_unused(tenant) else { return false };
             let background = ledger.tables().step(StepId::background(id)).map(|step| Matcher::new(&step.history));
             let mut host = Host::new(cx.now, id, session, gpus, background.unwrap_or_default());
             host.vitals = Vitals::begin(cx, job);

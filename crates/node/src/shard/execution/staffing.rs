@@ -1,7 +1,7 @@
 //! Gives jobs the node's resources, and then worker processes, and takes both back.
 
-use upwell_protocol::{GroupId, Map, Resources, SessionId, Shape, TaskId, Time, UNIT, earliest};
-use upwell_scheduler::{Local, Pool, Tenant};
+use upwell_protocol::{GroupId, Map, Resources, SessionId, Shape, TaskId, Tenant, Time, UNIT, Variables, earliest};
+use upwell_scheduler::{Local, Pool};
 
 use super::attempt::Attempt;
 use crate::shard::log::Ledger;
@@ -29,8 +29,8 @@ impl Staffing {
         }
     }
 
-    pub fn add_worker(&mut self, now: Time, session: SessionId) {
-        self.pool.add(now, session);
+    pub fn add_worker(&mut self, now: Time, session: SessionId, variables: Variables) {
+        self.pool.add(now, session, variables);
     }
 
     /// Gives the worker no more tasks.
@@ -73,19 +73,14 @@ impl Staffing {
         std::mem::take(&mut self.unstaffed)
     }
 
-    pub fn claim_for_actor(&mut self, gpus: &[u32], environment: u64) -> Option<SessionId> {
-        // Libraries read their variables as they load.
-        let takes_any = gpus.is_empty() && environment == 0;
-        if takes_any { self.pool.claim_for_actor() } else { self.pool.claim_unused() }
+    /// For an actor, or for an image, which takes the place of the whole process. It has run nothing, and runs no other job.
+    pub fn claim_unused(&mut self, tenant: Tenant) -> Option<SessionId> {
+        self.pool.claim_unused(tenant.variables)
     }
 
-    /// An image takes the place of the whole process, which so can have run nothing before, and runs nothing after.
-    pub fn claim_for_capture(&mut self) -> Option<SessionId> {
-        self.pool.claim_unused()
-    }
-
+    /// A process chooses its GPUs once, when it first uses any.
     pub fn claim_for_task(&mut self, gpus: &[u32], tenant: Tenant) -> Option<SessionId> {
-        if gpus.is_empty() { self.pool.claim_for_task(tenant) } else { self.pool.claim_unused() }
+        if gpus.is_empty() { self.pool.claim_for_task(tenant) } else { self.pool.claim_unused(tenant.variables) }
     }
 
     /// Gives `next` all that `task` had taken.
@@ -155,9 +150,9 @@ impl Staffing {
         [unstaffed, queued].concat()
     }
 
-    /// How many more workers to start.
-    pub fn poll_starts(&mut self) -> usize {
-        self.pool.poll_starts(self.unstaffed.len())
+    /// The workers to start, once all the jobs that lack one have tried to claim one.
+    pub fn poll_starts(&mut self) -> Vec<Variables> {
+        self.pool.poll_starts()
     }
 
     /// A worker that is no longer needed.

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use upwell_protocol::session::{Notice, Op, Reply, Request};
-use upwell_protocol::{BlobId, CallerId, Durability, Invalid, Purpose, SessionId, Value};
+use upwell_protocol::{BlobId, CallerId, Durability, Invalid, Purpose, SessionId, Value, Variables};
 use upwell_store::tables::{Record, Tables};
 
 use super::admission;
@@ -64,10 +64,10 @@ fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
 }
 
 impl Reception<'_> {
-    pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId) {
+    pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId, variables: Variables) {
         let caller = self.callers.add_worker(session);
         cx.reply(session, welcome(cx, caller, 0));
-        self.desk.executor.staffing.add_worker(cx.now, session);
+        self.desk.executor.staffing.add_worker(cx.now, session, variables);
     }
 
     pub fn admit_driver(&mut self, cx: &mut Context, session: SessionId, resume: Option<CallerId>) {

@@ -1,0 +1,168 @@
+"""A template for each set of `env_vars`, since Python and its libraries read many variables as they start.
+
+A node knows such a set only by its hash. So the first worker that is asked for is a *scout*, a plain one, which finds
+the variables in the code that it is sent, hands them to the node's template, and gives way. That template then starts
+another with them, and passes on to it each later request for the same.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import re
+import socket
+import struct
+import sys
+import time
+from dataclasses import dataclass
+
+REQUEST = struct.Struct("<Q")
+"""For one worker, with the variables that have this hash. 0 is for none."""
+VARIABLE = "UPWELL_TEMPLATE"
+"""Tells a template that another has started its node's PID, and the descriptor for its reports."""
+
+_IDLE_LIFE_S = 60.0
+_MAX_IDLE_TEMPLATES = 8
+_MAX_KNOWN = 4096
+_MAX_FAILED_STARTS = 3
+SET_LATER = "CUDA_VISIBLE_DEVICES"
+"""A template must know the node's own, among which a job is given its GPUs."""
+
+
+def expand(variables: dict[str, str]) -> dict[str, str]:
+    """`${NAME}` stands for the node's own value of that variable, or for nothing."""
+    return {name: re.sub(r"\$\{[A-Z0-9_]+\}", "", os.path.expandvars(value)) for name, value in variables.items()}
+
+
+@dataclass
+class Origin:
+    """How a worker was started."""
+
+    key: int = 0
+    has_variables: bool = False
+    mailbox: socket.socket | None = None
+    """Only a scout has one."""
+    has_failed: bool = False
+    """No interpreter would start with its variables."""
+
+    def close(self) -> None:
+        """An image brings its own variables."""
+        if self.mailbox:
+            self.mailbox.close()
+
+    def report(self, variables: dict[str, str]) -> None:
+        assert self.mailbox
+        with open(os.memfd_create("variables"), "w+") as file:
+            json.dump(expand(variables), file)
+            file.seek(0)
+            socket.send_fds(self.mailbox, [REQUEST.pack(self.key)], [file.fileno()])
+
+
+@dataclass
+class _Template:
+    variables: dict[str, str]
+    link: socket.socket | None = None
+    """It takes requests by this, and answers once when it is ready. After a hang-up it ends with its last worker."""
+    is_ready: bool = False
+    early_requests: int = 0
+    failed_starts: int = 0
+    used_at: float = 0.0
+
+    def hang_up(self) -> None:
+        if self.link:
+            self.link.close()
+        self.link, self.is_ready = None, False
+
+
+class Templates:
+    """Those that the node's own template has started."""
+
+    def __init__(self, variables: dict[str, str], reports: int) -> None:
+        self._variables, self._reports = variables, reports
+        self._inbox, self._mailbox = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
+        self._inbox.setblocking(False)
+        self._known: dict[int, _Template] = {}
+        """From the one that was used longest ago."""
+        self._unserved: list[Origin] = []
+
+    def sockets(self) -> list[socket.socket]:
+        return [self._inbox, *(template.link for template in self._known.values() if template.link)]
+
+    def poll(self, keys: list[int]) -> list[Origin]:
+        """Takes the node's requests. Returns the workers that the caller is to fork itself."""
+        self._hear_scouts()
+        for key, template in list(self._known.items()):
+            self._hear(key, template)
+        for key in keys:
+            self._request(key)
+        idle = [template for template in self._known.values() if template.is_ready]
+        for place, template in enumerate(reversed(idle)):
+            if place >= _MAX_IDLE_TEMPLATES or time.monotonic() > template.used_at + _IDLE_LIFE_S:
+                template.hang_up()
+        for key in list(self._known)[:-_MAX_KNOWN]:
+            self._known.pop(key).hang_up()
+        unserved, self._unserved = self._unserved, []
+        return unserved
+
+    def close(self, origin: Origin) -> None:
+        """In a worker that has just been forked."""
+        for each in self.sockets():
+            each.close()
+        if not origin.mailbox:
+            self._mailbox.close()
+
+    def _hear_scouts(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                key, (descriptor,), _, _ = socket.recv_fds(self._inbox, REQUEST.size, 1)
+                with open(descriptor) as file:
+                    self._known.setdefault(REQUEST.unpack(key)[0], _Template(json.load(file)))
+
+    def _hear(self, key: int, template: _Template) -> None:
+        if not template.link:
+            return
+        try:
+            is_alive = bool(template.link.recv(1))
+        except BlockingIOError:
+            return
+        except OSError:
+            is_alive = False
+        early, template.early_requests = template.early_requests, 0
+        if is_alive:
+            template.is_ready, template.failed_starts = True, 0
+            return
+        template.failed_starts += not template.is_ready
+        template.hang_up()
+        for _ in range(early):
+            self._request(key)
+        if not template.link:
+            template.failed_starts = 0
+
+    def _request(self, key: int) -> None:
+        if not (template := self._known.pop(key, None)):
+            return self._unserved.append(Origin(key, mailbox=self._mailbox if key else None))
+        self._known[key], template.used_at = template, time.monotonic()
+        if not template.link and template.failed_starts < _MAX_FAILED_STARTS:
+            template.link = self._start(template.variables)
+        if not template.link:
+            return self._unserved.append(Origin(key, has_failed=True))
+        template.early_requests += not template.is_ready
+        with contextlib.suppress(OSError):  # The node asks again.
+            template.link.send(REQUEST.pack(key))
+
+    def _start(self, variables: dict[str, str]) -> socket.socket:
+        """If it cannot be started, the link is found to have hung up."""
+        link, theirs = socket.socketpair()
+        link.setblocking(False)
+        early = {name: value for name, value in variables.items() if name != SET_LATER}
+        environment = self._variables | early | {VARIABLE: f"{os.getppid()} {self._reports}"}
+        actions = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)]
+        os.set_inheritable(self._reports, True)
+        with theirs:
+            try:
+                os.posix_spawn(sys.executable, sys.orig_argv, environment, file_actions=actions)
+            except (OSError, ValueError) as error:
+                print(f"upwell: cannot start Python with a runtime_env's variables: {error}", file=sys.stderr)
+        os.set_inheritable(self._reports, False)
+        return link
