@@ -78,7 +78,7 @@ ordinary: build .venv/dev-tools system-tools
 
 # See docs/fuzzing.md. Each target's corpus grows from one run to the next, in build/fuzz.
 FUZZ_RUNS ?= 1000000
-FUZZ_TARGETS ?= wire frames tray blob payload handshake http log damage records voter requests letters
+FUZZ_TARGETS ?= wire frames blob payload handshake http log damage records voter requests letters
 fuzz:
 	@cargo fuzz --version > /dev/null 2>&1 || cargo install --locked cargo-fuzz
 	FUZZ_CORPUS=$(CURDIR)/build/fuzz/corpus cargo test --locked -p upwell-fuzz

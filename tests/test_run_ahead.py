@@ -112,31 +112,8 @@ class Sensor:
         return self.readings, self.reports
 
 
-def test_ordinary_steps_go_on_while_their_node_is_frozen(cluster):
-    @remote
-    @upwell.unrecorded()
-    def step_through_a_freeze(sensor, pid):
-        for _ in range(6):
-            get(sensor.read.remote())
-        thaw = threading.Timer(GRACE_S, os.kill, (pid, signal.SIGCONT))
-        thaw.start()
-        os.kill(pid, signal.SIGSTOP)
-        for _ in range(6):
-            get(sensor.read.remote())
-        was_frozen = thaw.is_alive()
-        thaw.cancel()
-        os.kill(pid, signal.SIGCONT)
-        return was_frozen
-
-    at_home = on_node(here())
-    sensor, pid = Sensor.options(**at_home).remote(), cluster.node(here())["pid"]
-    until(lambda: get(step_through_a_freeze.options(**at_home).remote(sensor, pid)))
-
-
 @pytest.mark.parametrize("victim", ["actor", "task", "node"])
-def test_an_ordinary_actor_that_is_called_directly_comes_back_with_the_replies_that_were_kept(
-    cluster, tmp_path, victim
-):
+def test_an_ordinary_actor_that_is_stepped_comes_back_with_the_replies_that_were_kept(cluster, tmp_path, victim):
     @upwell.unrecorded()
     def strike(pid):
         if attempt(tmp_path / "struck") == 1:

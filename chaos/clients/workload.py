@@ -269,7 +269,7 @@ class Workload:
         )
 
     def heckled_rollout(self) -> None:
-        """Cancellations and restarts meet the exclusive sessions of one task, or of a row of them."""
+        """Cancellations and restarts meet the calls of one task, or of a row of them."""
         name, send = self.make.name(), shortcuts.QuickLedger.options(deterministic=True, scheduling_strategy="SPREAD")
         ledger, steps = self.recorder.do("create", send.remote, actor=name), self.random.randint(*SPRINT_STEPS)
         program, more = self.random.choice([(races.relay_race, []), (shortcuts.sprint, [False])])

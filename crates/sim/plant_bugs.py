@@ -140,20 +140,9 @@ BUGS = {
     "free-a-gone-drivers-refs": ("store/src/tables/leases.rs", "lease.driver && !id.is_actor()", "false"),
     "never-end-a-segment": ("store/src/copies/disk/wal.rs", "size >= self.limits.segment_bytes", "false"),
     "preview-an-unsaved-result": ("node/src/shard/sessions/reads.rs", "at <= lsn || ledger.is_saved(at)", "true"),
-    "let-others-past-a-channel": (
-        "store/src/tables/exclusive/mod.rs",
-        "session.phase != Phase::Preemptible &&",
-        "matches!(session.phase, Phase::Recovering { .. }) &&",
-    ),
-    "kill-across-a-channel": ("store/src/tables/errands.rs", "exclusive::must_hold_kills", "|_| false"),
-    "kill-before-a-reply-is-repeated": ("store/src/tables/exclusive/mod.rs", "actor.unsure_before = end", "_ = end"),
+    "show-a-reply-unsaved": ("store/src/tables/progress.rs", "!is_actor && step.history", "step.history"),
     "cancel-a-link-that-was-read": ("store/src/tables/chains.rs", "is_unsure_link = true", "is_unsure_link = false"),
     "show-a-shared-child-unsaved": ("node/src/shard/log/private.rs", "self.0.get(&task) == Some(&Unread)", "false"),
-    "drop-what-a-dead-actor-answered": (
-        "node/src/shard/sessions/reception.rs",
-        "Standing::Early => caller.closed = Some(for_good)",
-        "Standing::Early => self.detach(cx, session, for_good)",
-    ),
     "cut-the-log-past-a-snapshot": (
         "node/src/shard/log/snapshots.rs",
         "shard, Some(at), tables",
@@ -194,13 +183,6 @@ BUGS = {
     "leave-the-first-error-unrecorded": ("session/src/read.rs", "Ok(Some(all)) if !must_record(&all)", "Ok(Some(all))"),
     "finish-before-the-turns": ("session/src/session.rs", "if !self.work.turns.is_empty() {", "if false {"),
     "drop-the-rest-of-a-bundle": ("session/src/worker.rs", "self.queue(Some(current), Op::Decline);", ""),
-    "speculate-past-the-window": (
-        "session/src/direct/caller.rs",
-        "|call| !self.requests.is_mirrored(*call)",
-        "|_| false",
-    ),
-    "speculate-past-a-wait": ("protocol/src/exclusive.rs", "Op::Wait { .. } | Op::Finish(_)", "Op::Finish(_)"),
-    "call-round-an-open-channel": ("session/src/direct/caller.rs", "is_other_call || ", ""),
 }
 # These can show only with `memory` durability, so they are looked for with `--memory`.
 MEMORY_BUGS = {
@@ -240,11 +222,6 @@ AHEAD_BUGS = {
         "node/src/shard/log/provisional.rs",
         "shard, blobs.into_keys());",
         "shard, blobs.into_keys().take(0));",
-    ),
-    "log-a-reply-after-what-was-made-of-it": (
-        "node/src/shard/execution/exclusive/channel.rs",
-        "if is_running { standing_of_reply",
-        "if false { standing_of_reply",
     ),
     "drop-what-a-driver-sends-again": (
         "node/src/shard/sessions/requests.rs",

@@ -31,10 +31,9 @@ pub struct Target {
     check: Check,
 }
 
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 12] = [
     Target { name: "wire", check: wire::check },
     Target { name: "frames", check: stream::check_frames },
-    Target { name: "tray", check: stream::check_tray },
     Target { name: "blob", check: stream::check_blob },
     Target { name: "payload", check: payload::check },
     Target { name: "handshake", check: stranger::check_handshake },

@@ -1,15 +1,10 @@
 //! Where one thing in a stream ends and the next begins.
 
-use std::{fs::File, io::Read, os::unix::fs::FileExt};
-
 use bytes::{Buf, Bytes};
-use upwell_link::{blob, frame::FrameReader, tray::Tray};
-use upwell_protocol::{codec, wire::ClientFrame};
+use upwell_link::{blob, frame::FrameReader};
+use upwell_protocol::codec;
 
 const FRAME_LIMIT_BYTES: usize = 32 << 10;
-/// The counts of bytes left and taken, with which a tray begins.
-const TRAY_COUNTS_BYTES: usize = 16;
-const TRAY_LIMIT_BYTES: usize = 64 << 10;
 
 /// The first byte gives the size of each read. The frames must be those that a plain reading of the whole finds.
 pub fn check_frames(input: &[u8]) -> bool {
@@ -42,19 +37,6 @@ fn split(mut stream: &[u8]) -> (Vec<Bytes>, bool) {
         stream = rest;
     }
     (frames, true)
-}
-
-/// A worker leaves frames, and then scribbles the first bytes of the input over its tray's counts.
-pub fn check_tray(input: &[u8]) -> bool {
-    let Some((counts, frames)) = input.split_at_checked(TRAY_COUNTS_BYTES) else { return false };
-    let (mut node, memory) = Tray::new().expect("there is memory for a tray");
-    Tray::map(&memory).expect("a tray can be mapped").leave(frames);
-    File::from(memory).write_all_at(counts, 0).expect("a tray can be written to");
-
-    let mut bytes = Vec::new();
-    _ = node.by_ref().take(2 * TRAY_LIMIT_BYTES as u64).read_to_end(&mut bytes);
-    assert!(bytes.len() <= TRAY_LIMIT_BYTES, "a tray gave more than it can hold");
-    FrameReader::default().read_frame::<ClientFrame>(&mut &bytes[..]).is_ok()
 }
 
 /// The receiver writes through a raw pointer, to wherever the range says.

@@ -1,13 +1,13 @@
 //! One frame of any kind, with the encodings inside it. The first byte of the input says which kind.
 
-use std::{io::Read, sync::Arc};
+use std::io::Read;
 
 use serde::{Serialize, de::DeserializeOwned};
 use upwell_link::{Error, frame::FrameReader};
 use upwell_protocol::coordination::{self, Body, Delta};
 use upwell_protocol::replication::{self, ToFollower};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{Mail, Message, Spec, exclusive::Response};
+use upwell_protocol::{Mail, Message};
 
 use crate::encoding::{self, assert_round_trip};
 use crate::stored;
@@ -16,8 +16,6 @@ pub const HELLO: u8 = 0;
 pub const MESSAGE: u8 = 1;
 pub const CLIENT_FRAME: u8 = 2;
 pub const NODE_FRAME: u8 = 3;
-pub const DIRECT_CALL: u8 = 4;
-pub const DIRECT_RESPONSE: u8 = 5;
 
 pub(crate) fn check(input: &[u8]) -> bool {
     match input {
@@ -25,8 +23,6 @@ pub(crate) fn check(input: &[u8]) -> bool {
         [MESSAGE, body @ ..] => read::<Message>(body).map(check_contents).is_some(),
         [CLIENT_FRAME, body @ ..] => read::<ClientFrame>(body).is_some(),
         [NODE_FRAME, body @ ..] => read::<NodeFrame>(body).is_some(),
-        [DIRECT_CALL, body @ ..] => read::<Arc<Spec>>(body).is_some(),
-        [DIRECT_RESPONSE, body @ ..] => read::<Response>(body).is_some(),
         _ => false,
     }
 }

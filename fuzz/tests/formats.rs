@@ -11,7 +11,7 @@ use upwell_client::Outgoing;
 use upwell_fuzz::generate::{Choices, Site, generate};
 use upwell_protocol::codec::{self, FORMAT_VERSION};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{Layout, Message, Piece, exclusive::Response};
+use upwell_protocol::{Layout, Message, Piece};
 use upwell_store::tables::{Envelope, Record, Tables};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -98,7 +98,6 @@ fn samples() -> String {
     samples.explore::<Hello>("hello");
     samples.explore::<ClientFrame>("request");
     samples.explore::<NodeFrame>("reply");
-    samples.explore::<Response>("channel");
     samples.explore::<Layout>("layout");
     samples.explore::<Message>("message");
     samples.explore::<Piece>("blob");

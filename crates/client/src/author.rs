@@ -100,10 +100,9 @@ impl Author {
             drop(state);
             state = self.exchange.wait(host, Want::Room, None)?;
         }
-        let now = state.now();
         let session = state.speak();
         let op = op(session.next_id(), session.program_for(context));
-        let proposal = session.propose(now, context, purpose, op, blobs);
+        let proposal = session.propose(context, purpose, op, blobs);
         proposal.known().map_or_else(|| self.exchange.drive(host, state, proposal), Ok)
     }
 

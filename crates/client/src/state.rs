@@ -5,19 +5,17 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use upwell_link::{Spinner, cores};
-use upwell_protocol::exclusive::Response;
+use upwell_link::Spinner;
 use upwell_protocol::session::{Op, Request};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Map, NodeId, Time};
-use upwell_session::{self as session, ChannelId, Fault, Output, Role, Signal, Staged, Urgency};
+use upwell_session::{self as session, Fault, Output, Role, Staged, Urgency};
 
 use crate::Ending;
 use crate::inputs::Inputs;
 use crate::threads::alarm::{Alarm, Bell};
 use crate::threads::waiters::{Waiters, Want};
 use crate::transport::burst::Burst;
-use crate::transport::channel::Channels;
 use crate::transport::connection::{Connection, Heard, Welcome, breach};
 use crate::transport::memory::Memory;
 use crate::values::lease::Lease;
@@ -54,7 +52,6 @@ pub struct State {
     forsaken: Option<Connection>,
     /// How many there have been before this one.
     reconnections: u64,
-    pub channels: Channels,
     /// Of the nodes on which images of this process were taken. What was on loan there has come along as copies.
     pub former_memories: Vec<Weak<Memory>>,
     pub ending: Option<Ending>,
@@ -83,7 +80,6 @@ impl State {
             connection: Some(connection),
             forsaken: None,
             reconnections: 0,
-            channels: Channels::default(),
             former_memories: Vec::new(),
             ending: None,
             pool: Pool::default(),
@@ -179,13 +175,8 @@ impl State {
             match output {
                 Output::Request(request, blobs) => self.push(request, blobs),
                 Output::Write(urgency) => self.write(urgency),
-                Output::Knock => {
-                    self.connection.iter_mut().for_each(|connection| connection.outbox.push(&ClientFrame::Knock));
-                    self.write(Urgency::Now);
-                }
                 Output::Read if self.waiters.has_leader() => {}
                 Output::Read => self.read(),
-                Output::Signal(channel, signal) => self.signal(channel, signal),
                 Output::Interrupt(step) => self.pool.on_cancel.iter().for_each(|listener| listener(step)),
                 Output::Warned => self.has_unshown_warning.store(true, Relaxed),
             }
@@ -208,21 +199,6 @@ impl State {
         outbox.push(&ClientFrame::Request(request));
     }
 
-    fn signal(&mut self, channel: ChannelId, signal: Signal) {
-        let is_written = self.connection.as_ref().is_some_and(|connection| !connection.has_unwritten());
-        let is_sent = self.channels.get(channel).filter(|_| is_written).is_some_and(|end| match signal {
-            Signal::Call(spec) => end.send(&spec),
-            Signal::Response(response) => {
-                end.send(&Response { core: self.pool.bearing.is_sharing().then(cores::current), ..response })
-            }
-            Signal::Closed => false,
-        });
-        if !is_sent {
-            self.channels.close(channel);
-            self.session.handle_signal(channel, Signal::Closed);
-        }
-    }
-
     /// Writes what the socket will take, and leaves the rest to the keeper.
     fn write(&mut self, urgency: Urgency) {
         match urgency {
@@ -230,10 +206,6 @@ impl State {
             Urgency::Soon => {
                 self.try_write();
                 self.burst.handle_written(Instant::now());
-            }
-            Urgency::Unread => {
-                self.connection.iter_mut().for_each(Connection::leave_in_tray);
-                self.try_write();
             }
             Urgency::Now => self.try_write(),
         }
@@ -271,9 +243,8 @@ impl State {
         let now = self.now();
         while let Some(heard) = self.connection.as_mut().map_or(Ok(None), Connection::hear)? {
             match heard {
-                Heard::Reply(reply, deliveries, socket) => {
-                    let channel = socket.map(|socket| self.channels.add(socket));
-                    if let Err(fault) = self.session.handle_reply(now, reply, deliveries, channel) {
+                Heard::Reply(reply, deliveries) => {
+                    if let Err(fault) = self.session.handle_reply(now, reply, deliveries) {
                         self.handle_fault(fault);
                     }
                 }

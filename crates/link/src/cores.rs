@@ -7,7 +7,6 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 /// Tasks are mostly brief and awaited, so they should cut in ahead of an actor that is in the middle of a long step,
 /// rather than wait for the kernel's next tick. With less, a rollout would lose its core half way through a step's work.
@@ -75,24 +74,6 @@ pub fn count() -> usize {
     unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) }.max(1) as usize
 }
 
-pub fn current() -> u32 {
-    sched_getcpu() as u32
-}
-
-/// Keeps the calling thread on one core for the length of `wait`, if it may run there at all. So that is where it wakes.
-pub fn wait_on<T>(core: u32, wait: impl FnOnce() -> T) -> T {
-    let core = core as usize;
-    let Some(allowed) = sched_getaffinity(None).ok().filter(|all| core < CpuSet::MAX_CPU && all.is_set(core)) else {
-        return wait();
-    };
-    let mut only = CpuSet::new();
-    only.set(core);
-    _ = sched_setaffinity(None, &only);
-    let outcome = wait();
-    _ = sched_setaffinity(None, &allowed);
-    outcome
-}
-
 /// Sets how long a thread runs before others get a turn. Of two that want one core, the one with less of its slice left
 /// goes first. Threads that it starts inherit this, and kernels before 6.12 ignore it.
 pub fn set_slice(thread: Option<Pid>, slice: Duration) {
@@ -115,25 +96,4 @@ pub fn schedule(thread: Option<Pid>, nice: i32, slice: Duration, flags: i32) -> 
     };
     // SAFETY: the kernel only reads the structure, which is as large as it says.
     unsafe { libc::syscall(libc::SYS_sched_setattr, Pid::as_raw(thread), &raw const attributes, 0) == 0 }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_thread_is_kept_to_one_core_only_while_it_waits() {
-        let before = sched_getaffinity(None).unwrap();
-        let last = (0..CpuSet::MAX_CPU).rfind(|core| before.is_set(*core)).unwrap() as u32;
-        assert_eq!(wait_on(last, || (current(), sched_getaffinity(None).unwrap().count())), (last, 1));
-        assert_eq!(sched_getaffinity(None).unwrap(), before);
-    }
-
-    #[test]
-    fn a_core_that_a_thread_may_not_use_is_ignored() {
-        let own = current();
-        for other in [own + 1, u32::MAX] {
-            assert_eq!(wait_on(own, || wait_on(other, current)), own);
-        }
-    }
 }

@@ -7,7 +7,6 @@ pub mod cores;
 pub mod frame;
 pub mod private;
 pub mod tls;
-pub mod tray;
 pub mod unix;
 
 mod address;

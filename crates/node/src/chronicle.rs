@@ -149,9 +149,6 @@ impl Chronicle {
         match remark {
             Remark::Raised { function, cause, traceback } => self.note_error(now, function, cause, &traceback),
             Remark::Name(name) => self.programs.note_name(now, from, &name),
-            Remark::Tally(tally) => {
-                self.totals.overhead.add(&tally.direct_overhead);
-            }
         }
     }
 

@@ -136,8 +136,6 @@ pub enum Output {
     Dismiss(SessionId),
     /// The worker is redoing lost work, and should go ahead of the others on its machine for a moment.
     Favour(SessionId),
-    /// Gives two workers the ends of a new channel, if it can. Replies that say what it is for follow.
-    Channel([SessionId; 2]),
 
     /// Keep this, and the bytes of its blobs, for a debugger. No input follows.
     Keep(Box<Recording>),

@@ -279,7 +279,7 @@ impl Shards {
 
     pub fn handle_closed(&mut self, now: Time, commons: &mut Commons, session: SessionId, for_good: bool) {
         if let Some(Attachment { shard: id, .. }) = self.sessions.remove(&session) {
-            self.with(now, commons, id, |shard, cx| shard.reception().handle_closed(cx, session, for_good));
+            self.with(now, commons, id, |shard, cx| shard.reception().detach(cx, session, for_good));
         }
     }
 

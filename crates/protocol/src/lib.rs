@@ -4,7 +4,6 @@ pub mod codec;
 pub mod coordination;
 pub mod debug;
 pub mod events;
-pub mod exclusive;
 pub mod replication;
 pub mod session;
 pub mod watch;

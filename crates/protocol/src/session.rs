@@ -5,11 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::exclusive::Seen;
 use crate::watch::Remark;
 use crate::{
-    ActorId, CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId,
-    Value, Yield,
+    CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value,
+    Yield,
 };
 
 /// No [`Reply::Values`] has more, so that none is too large for a frame.
@@ -70,15 +69,6 @@ pub enum Op {
         digest: Digest,
         site: Option<CallSite>,
     },
-    /// As [`Op::Submit`], for a call that is about to go down the task's [direct channel](crate::exclusive). Confirming it
-    /// hurries no save.
-    Direct {
-        spec: Arc<Spec>,
-        digest: Digest,
-        site: Option<CallSite>,
-    },
-    /// Holds up this session until the log has the call's results, and ends it if they are others.
-    Saw(Seen),
     /// Creates `id.result(0)`.
     Put {
         id: TaskId,
@@ -183,11 +173,6 @@ pub enum Op {
     /// The actor cannot be saved, but its process has no handle to it.
     /// So those in its finished calls need not keep it alive.
     Disown,
-    /// Follows each [`Reply::Listen`] in the end: the actor takes no more calls from its channel, and has finished
-    /// those that it took, unless it has been told to cancel one. That one's results go to the node alone.
-    ChannelClosed {
-        unfinished: Option<TaskId>,
-    },
     /// Answers [`Reply::Restore`].
     Restored,
     /// The actor that this worker hosts ends for good, say because its constructor raised. Before
@@ -244,7 +229,6 @@ impl Op {
         matches!(
             self,
             Op::Submit { .. }
-                | Op::Direct { .. }
                 | Op::Put { .. }
                 | Op::Cancel(_)
                 | Op::Wait { .. }
@@ -258,7 +242,7 @@ impl Op {
     /// Visits each object that the node must know of to carry this out, but for actors.
     pub fn for_each_named(&self, mut visit: impl FnMut(ObjectId)) {
         match self {
-            Op::Submit { spec, .. } | Op::Direct { spec, .. } => spec.holds().for_each(visit),
+            Op::Submit { spec, .. } => spec.holds().for_each(visit),
             Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => value.holds().for_each(visit),
             Op::Hold(objects) | Op::Get(objects) | Op::Wait { objects, .. } => objects.iter().copied().for_each(visit),
             Op::Pin(object) => visit(*object),
@@ -271,7 +255,6 @@ impl Op {
             Op::Cancel(cancel) => visit(cancel.task.result(0)),
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
-            | Op::Saw(_)
             | Op::IsCall(_)
             | Op::Branch(_)
             | Op::Inputs { .. }
@@ -295,7 +278,6 @@ impl Op {
             | Op::Unfit
             | Op::Disown
             | Op::Decline
-            | Op::ChannelClosed { .. }
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }
             | Op::Warn { .. }
@@ -454,18 +436,6 @@ pub enum Reply {
     Farewell,
     /// Interrupt this step, or withdraw it. A worker that is computing does not read, so its runtime signals it.
     Cancel(TaskId),
-
-    /// Offers a [direct channel](crate::exclusive) to the task whose get has this number. It is void unless the task is still waiting
-    /// for that, or if a blob has been sent since.
-    OfferChannel {
-        number: u64,
-        task: TaskId,
-        actor: ActorId,
-    },
-    /// The actor's next calls come by its channel.
-    Listen,
-    /// Asks for [`Op::ChannelClosed`], unless that has been said.
-    CloseChannel,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -494,12 +464,6 @@ impl Run {
     /// Whether its worker says when it begins. The rest are calls that can afford to be taken for begun.
     pub fn is_announced(&self) -> bool {
         !self.unhurried || self.spec.callee().is_none()
-    }
-
-    /// A call that came by a direct channel. Its place in the order is not saved, so what it submits is not implied.
-    pub fn direct(spec: Arc<Spec>) -> Self {
-        let (values, gpus) = Default::default();
-        Run { spec, values, replaying: false, finished: false, implied: false, gpus, unhurried: false }
     }
 }
 

@@ -35,16 +35,11 @@ pub fn require(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
 impl Request {
     pub fn validate(&self, caller: CallerId, is_driver: bool) -> Result<(), Invalid> {
         // A worker's other requests are about a step or an actor, and are ignored unless the session has that.
-        let is_a_workers = matches!(self.op, Op::Retire | Op::Outdated | Op::Saw(_) | Op::Direct { .. });
+        let is_a_workers = matches!(self.op, Op::Retire | Op::Outdated);
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
         let own = |id: TaskId| require(id.caller == caller && id.position < u64::MAX, Invalid::ForeignId(id));
         match &self.op {
             Op::Submit { spec, .. } => own(spec.id).and_then(|()| spec.validate())?,
-            Op::Direct { spec, .. } => {
-                require(spec.callee().is_some(), Invalid::Other("only a call goes by a direct channel"))?;
-                own(spec.id).and_then(|()| spec.validate())?
-            }
-            Op::Saw(seen) => require(seen.returns <= MAX_RETURNS, Invalid::ResultCount(seen.returns as usize))?,
             Op::Put { id, .. } => own(*id)?,
             Op::EndCheckpoint(Some(capture)) => capture.base.iter().try_for_each(|(id, _)| own(*id))?,
             Op::Hold(objects) => holdable(objects)?,

@@ -56,8 +56,6 @@ pub enum ClientFrame {
     Chunk(Chunk),
     /// Ends one loan made by [`NodeFrame::Lent`].
     Return(BlobId),
-    /// Has the node look in its workers' trays, and go on looking in this one's.
-    Knock,
     /// The driver is done. A Unix socket that closes says the same; a TCP connection that closes says nothing.
     Goodbye,
 }
@@ -79,10 +77,6 @@ pub enum NodeFrame {
         blob: BlobId,
         offset: Option<u64>,
     },
-    /// The next descriptor that has come with these frames is the memory of the worker's tray.
-    Tray,
-    /// The next descriptor is the end of the channel that the next reply speaks of.
-    Channel,
     /// `socket` is where a client on the same machine should connect instead.
     Status {
         status: Box<Status>,

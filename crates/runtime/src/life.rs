@@ -454,7 +454,6 @@ impl<C: Core> Life<C> {
             }
             Output::Favour(session) => self.sessions.favour(now, session),
             Output::Dismiss(session) => self.sessions.dismiss(session),
-            Output::Channel(workers) => self.sessions.join(now, workers, &self.blobs),
             Output::Keep(recording) => self.debugging.keep(recording, &self.blobs),
             Output::Event(event) if self.volumes.is_some() => self.event_log.write(now, *event),
             // An embedded node has no cluster to tell of, and its script hears of its own jobs.

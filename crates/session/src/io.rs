@@ -1,11 +1,8 @@
 //! All that passes between a session and whatever drives it.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use upwell_protocol::exclusive::Response;
 use upwell_protocol::session::{Branch, Op, Request};
-use upwell_protocol::{BlobId, Body, Failure, ObjectId, Spec, TaskId, Value};
+use upwell_protocol::{BlobId, Body, Failure, ObjectId, TaskId, Value};
 
 #[derive(Debug)]
 pub enum Output {
@@ -13,13 +10,8 @@ pub enum Output {
     Request(Request, Vec<Staged>),
     /// Write what is queued.
     Write(Urgency),
-    /// Have the node read what it was left to read at its leisure.
-    Knock,
     /// Read the connection, although no thread may be waiting for anything.
     Read,
-    /// Send this if all that was queued for the node has left the process. If it has not, close the channel instead, and
-    /// hand the session a [`Signal::Closed`].
-    Signal(ChannelId, Signal),
     /// A step that has begun is cancelled.
     Interrupt(TaskId),
     /// A warning has come, which the user should see before any later result.
@@ -31,20 +23,6 @@ pub enum Urgency {
     Now,
     /// It may wait a moment to share a write with the next request.
     Soon,
-    /// It must leave the process now, but the node may read it a few milliseconds later.
-    Unread,
-}
-
-/// A direct channel between two workers of one node. Its driver names it, and never uses a name twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ChannelId(pub u64);
-
-/// What travels on a direct channel.
-#[derive(Clone, Debug)]
-pub enum Signal {
-    Call(Arc<Spec>),
-    Response(Response),
-    Closed,
 }
 
 /// A blob that is ready to be named in a request.

@@ -2,13 +2,12 @@
 //!
 //! Whoever drives a [`Session`] owes it four things:
 //!
-//! - Pass it what the node says ([`Session::handle_reply`]) and what direct channels bring ([`Session::handle_signal`]).
+//! - Pass it what the node says ([`Session::handle_reply`]).
 //! - After any call, carry out all that [`Session::poll_output`] gives, in order.
 //! - Call [`Session::handle_timeout`] at [`Session::deadline`].
 //! - Poll each [`Operation`] again once its [`Want`] is met, and write all that is queued before sleeping for that.
 
 mod captures;
-mod direct;
 mod io;
 mod notices;
 mod operation;
@@ -23,7 +22,7 @@ mod work;
 mod worker;
 
 pub use captures::{CaptureStage, Identity};
-pub use io::{ChannelId, Delivery, Fault, NoInputs, Output, RecordedInputs, Signal, Staged, Urgency};
+pub use io::{Delivery, Fault, NoInputs, Output, RecordedInputs, Staged, Urgency};
 pub use operation::{Operation, Progress, Question, ReadError, Want};
 pub use read::{Get, Got, Wait};
 pub use requests::{Answer, Ticket};

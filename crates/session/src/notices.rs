@@ -1,17 +1,14 @@
-//! What is only for people: the text that a driver is sent, and the counts that a worker reports for watchers.
+//! What is only for people: the text that a driver is sent, and the name by which watchers know it.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::mem;
 
 use upwell_protocol::session::{Notice, Op};
-use upwell_protocol::watch::{Remark, Tally};
-use upwell_protocol::{Duration, Time};
+use upwell_protocol::watch::Remark;
 
 use crate::{RecordedInputs, Session, Urgency};
 
 /// The oldest notices are dropped if nobody collects them.
 const NOTICE_LIMIT: usize = 1 << 16;
-const REPORT_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Notices {
@@ -46,27 +43,10 @@ impl Notices {
     }
 }
 
-/// The work that a worker has done out of its node's sight.
-#[derive(Default)]
-pub struct Unreported {
-    pub tally: Tally,
-    last_report: Option<Time>,
-}
-
 impl<I: RecordedInputs> Session<I> {
     /// Tells watchers what this driver's program is called.
     pub fn name_program(&mut self, name: String) {
         self.queue(None, Op::Remark(Remark::Name(name).into()));
         self.write(Urgency::Soon);
-    }
-
-    /// No timer calls this, so what a worker did just before it fell idle is reported with its next such work.
-    pub fn report_if_due(&mut self, now: Time) {
-        if self.unreported.last_report.is_none_or(|at| now >= at + REPORT_GAP) {
-            self.unreported.last_report = Some(now);
-            let remark = Remark::Tally(mem::take(&mut self.unreported.tally));
-            self.queue(None, Op::Remark(remark.into()));
-            self.write(Urgency::Soon);
-        }
     }
 }

@@ -4,7 +4,7 @@
 use upwell_protocol::session::Op;
 use upwell_protocol::{TaskId, Time};
 
-use crate::{Answer, ChannelId, RecordedInputs, Session, Ticket};
+use crate::{Answer, RecordedInputs, Session, Ticket};
 
 pub trait Operation {
     type Output;
@@ -50,8 +50,6 @@ pub enum Want {
     /// With `disk` durability that is the same as saved.
     Mirrored(u64),
     Saved(u64),
-    /// The response to the latest call on this channel, or else its end. The node has no part in that.
-    Response(ChannelId),
     /// The answer to any question that nobody waits for by itself.
     Arrival,
     /// Little enough is unsaved that more may be sent.

@@ -202,7 +202,7 @@ struct Fetch {
 
 impl Fetch {
     fn new(session: &mut Session<impl RecordedInputs>, context: Context, objects: &[ObjectId]) -> Self {
-        let at_hand = at_hand(session, context, objects);
+        let at_hand = at_hand(session, objects);
         let lacking = objects.iter().zip(&at_hand).filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
         Fetch { context, at_hand, lacking, fetched: Vec::new(), question: None }
     }
@@ -221,9 +221,6 @@ impl Operation for Fetch {
             };
             let answer = match &mut self.question {
                 Some(question) => ready!(question.poll(now, session)),
-                None if let Some(shown) = ready!(session.read_directly(now, self.context.step, part)) => {
-                    Ok(Some(Answer::Values(shown)))
-                }
                 None => {
                     let deadline = (part.len() < self.lacking.len()).then(|| now + PART_PATIENCE);
                     self.question = ask(session, part.to_vec(), deadline);
@@ -261,15 +258,10 @@ impl Operation for Fetch {
     }
 }
 
-fn at_hand(
-    session: &mut Session<impl RecordedInputs>,
-    context: Context,
-    objects: &[ObjectId],
-) -> Vec<Option<Delivery>> {
+fn at_hand(session: &mut Session<impl RecordedInputs>, objects: &[ObjectId]) -> Vec<Option<Delivery>> {
     if session.role == Role::Worker {
-        // The node must see the reads of a task that has called an actor, since they end its exclusive sessions.
-        let may_read = objects.len() == 1 && !context.step.is_some_and(|step| session.work.has_called(step));
-        let preview = |id: &ObjectId| may_read.then(|| session.readiness.preview(*id))?.filter(|it| !it.is_error);
+        let preview =
+            |id: &ObjectId| (objects.len() == 1).then(|| session.readiness.preview(*id))?.filter(|it| !it.is_error);
         return objects.iter().map(preview).collect();
     }
     session.readiness.note_read(objects);

@@ -3,17 +3,11 @@
 use upwell_protocol::Time;
 use upwell_protocol::session::Reply;
 
-use crate::{Answer, CaptureStage, ChannelId, Delivery, Fault, Order, Output, RecordedInputs, Session};
+use crate::{Answer, CaptureStage, Delivery, Fault, Order, Output, RecordedInputs, Session};
 
 impl<I: RecordedInputs> Session<I> {
-    /// `deliveries` has one for each of [`Reply::values`]. `channel` is the one that came with the reply, if any did.
-    pub fn handle_reply(
-        &mut self,
-        now: Time,
-        reply: Reply,
-        mut deliveries: Vec<Delivery>,
-        channel: Option<ChannelId>,
-    ) -> Result<(), Fault> {
+    /// `deliveries` has one for each of [`Reply::values`].
+    pub fn handle_reply(&mut self, now: Time, reply: Reply, mut deliveries: Vec<Delivery>) -> Result<(), Fault> {
         // A later step must read through the node, which then holds what it has read for its replays.
         if matches!(reply, Reply::Run(_) | Reply::Bundle(_)) {
             self.readiness.handle_previews(Vec::new());
@@ -54,9 +48,6 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => self.handle_cancel(step),
-            Reply::OfferChannel { number, task, actor } => self.handle_offer(now, channel, number, task, actor),
-            Reply::Listen => self.listen(channel),
-            Reply::CloseChannel => self.stop_listening(),
         }
         Ok(())
     }

@@ -143,11 +143,6 @@ impl Requests {
         Some(step)
     }
 
-    /// Whether the thread that asked the question with this number is still waiting for the answer.
-    pub fn is_awaited(&self, number: u64) -> bool {
-        self.questions.get(&number).is_some_and(|question| !question.is_detached)
-    }
-
     pub fn is_answered(&self, ticket: Ticket) -> bool {
         self.answers.contains_key(&ticket)
     }

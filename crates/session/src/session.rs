@@ -6,8 +6,7 @@ use std::mem;
 use upwell_protocol::session::{Notice, Op};
 use upwell_protocol::{CallerId, Failure, ObjectId, TaskId, Time, earliest};
 
-use crate::direct::Direct;
-use crate::notices::{Notices, Unreported};
+use crate::notices::Notices;
 use crate::pacing::{LoneSaves, Stride};
 use crate::readiness::Readiness;
 use crate::requests::Requests;
@@ -30,10 +29,8 @@ pub struct Session<I = NoInputs> {
     pub inputs: I,
     pub(crate) requests: Requests,
     pub(crate) work: Work,
-    pub(crate) direct: Direct,
     pub(crate) readiness: Readiness,
     pub(crate) notices: Notices,
-    pub(crate) unreported: Unreported,
     pub(crate) stride: Stride,
     pub(crate) lone_saves: LoneSaves,
     pub(crate) outputs: VecDeque<Output>,
@@ -52,10 +49,8 @@ impl<I: RecordedInputs> Session<I> {
             inputs: I::default(),
             requests: Requests::new(role == Role::RoamingDriver),
             work: Work::default(),
-            direct: Direct::default(),
             readiness: Readiness::default(),
             notices: Notices::default(),
-            unreported: Unreported::default(),
             stride: Stride::default(),
             lone_saves: LoneSaves::default(),
             outputs: VecDeque::new(),
@@ -97,7 +92,6 @@ impl<I: RecordedInputs> Session<I> {
             Want::Answer(ticket) => self.requests.is_answered(ticket),
             Want::Mirrored(number) => self.requests.is_mirrored(number),
             Want::Saved(number) => self.requests.is_saved(number),
-            Want::Response(channel) => !self.direct.awaits_response(channel),
             Want::Arrival => self.requests.has_arrivals(),
             Want::Room => self.requests.has_room(),
             Want::Order => self.work.queued() > 0,
@@ -155,27 +149,13 @@ impl<I: RecordedInputs> Session<I> {
 
     /// Queues a request, after the blobs that it names, and returns its number.
     pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, blobs: Vec<Staged>) -> u64 {
-        if op.is_output() && !within.is_some_and(|step| self.is_direct_call(step)) {
-            self.place_after_direct_call();
-        }
         self.send_inputs(within, &op);
         if !self.work.turns.is_empty() {
             // Whatever is sent may show what these have done.
             let turns = Op::Turns(mem::take(&mut self.work.turns).into());
             self.queue(None, turns);
         }
-        if let (Some(step), Op::Submit { spec, .. }) = (within, &op)
-            && spec.callee().is_some()
-        {
-            self.work.note_call(step);
-        }
-        let has_blobs = !blobs.is_empty();
-        self.direct.handle_request(within, &op, has_blobs, &mut self.outputs);
-        let number = self.requests.send(&mut self.outputs, within, confirm, op, blobs);
-        if has_blobs {
-            self.direct.note_blobs(number);
-        }
-        number
+        self.requests.send(&mut self.outputs, within, confirm, op, blobs)
     }
 
     /// Queues a request that has an answer. The thread is about to wait for that, so its bundle ends here.
@@ -183,7 +163,6 @@ impl<I: RecordedInputs> Session<I> {
         self.decline();
         self.lone_saves.end();
         self.send_inputs(within, &op);
-        self.direct.handle_request(within, &op, false, &mut self.outputs);
         self.requests.ask(now, &mut self.outputs, within, op)
     }
 

@@ -205,7 +205,7 @@ impl<I: RecordedInputs> Session<I> {
 
     /// Sends a submission or a put. Its maker takes its refs, and then calls [`Context::settle`], so that they are
     /// released if that wait is interrupted.
-    pub fn propose(&mut self, now: Time, context: Context, purpose: Purpose, op: Op, blobs: Vec<Staged>) -> Proposal {
+    pub fn propose(&mut self, context: Context, purpose: Purpose, op: Op, blobs: Vec<Staged>) -> Proposal {
         let id = match &op {
             Op::Submit { spec, .. } => spec.id,
             Op::Put { id, .. } => *id,
@@ -215,12 +215,6 @@ impl<I: RecordedInputs> Session<I> {
         let is_excused = self.program_for(context).runs_ahead || step.is_some_and(|step| step.implied);
         let needs_save = self.saves && purpose == Purpose::Shown && !is_excused;
         let (within, is_replaying) = (step.map(|step| step.id), step.is_some_and(|step| step.replaying));
-        let made = |number| Made { id, step: within, number, needs_save };
-
-        let unhindered = within.filter(|_| !needs_save && !is_replaying);
-        if let Some(number) = unhindered.and_then(|task| self.call_directly(now, task, &op)) {
-            return Proposal { made: made(number), identity: None };
-        }
         let confirm = needs_save && !is_replaying && context.open_batches == 0;
         let number = self.send(within, confirm, op, blobs);
         let ticket = within.filter(|_| is_replaying).map(|step| self.requests.expect_identity(number, step));
@@ -228,7 +222,8 @@ impl<I: RecordedInputs> Session<I> {
         if !confirm && !is_replaying {
             self.write(Urgency::Soon);
         }
-        Proposal { made: made(number), identity: ticket.map(|ticket| Question { ticket, deadline: None }) }
+        let made = Made { id, step: within, number, needs_save };
+        Proposal { made, identity: ticket.map(|ticket| Question { ticket, deadline: None }) }
     }
 
     /// It is settled like a submission.

@@ -56,7 +56,6 @@ pub struct Step {
     pub began: Time,
     /// The one that the node takes its next request to come from.
     branch: Branch,
-    has_called: bool,
 }
 
 impl Step {
@@ -207,7 +206,6 @@ impl Work {
             unhurried,
             began,
             branch,
-            has_called: false,
         };
         self.steps.insert(id, step);
         self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
@@ -241,7 +239,6 @@ impl Work {
             unhurried,
             began,
             branch: Branch::MAIN,
-            has_called: false,
         });
     }
 
@@ -275,14 +272,6 @@ impl Work {
     /// Returns whether the last request of the step came from another.
     pub(crate) fn switch_branch(&mut self, step: TaskId, branch: Branch) -> bool {
         self.steps.get_mut(&step).is_some_and(|step| std::mem::replace(&mut step.branch, branch) != branch)
-    }
-
-    pub(crate) fn note_call(&mut self, step: TaskId) {
-        self.steps.entry(step).and_modify(|step| step.has_called = step.is_task && step.deterministic);
-    }
-
-    pub(crate) fn has_called(&self, step: TaskId) -> bool {
-        self.steps.get(&step).is_some_and(|step| step.has_called)
     }
 
     pub(crate) fn end_replay(&mut self, step: TaskId) {

@@ -43,11 +43,7 @@ impl<I: RecordedInputs> Session<I> {
         self.decline_if_late(now);
         let is_unhurried_call = self.work.acting_for(Some(id)).is_some_and(|step| step.unhurried && !step.is_task);
         let may_wait = is_unhurried_call && finish.checkpoint.is_none() && self.work.queued() > 0;
-        if self.is_direct_call(id) {
-            self.respond(id, finish, blobs);
-        } else {
-            self.send(Some(id), false, Op::Finish(finish), blobs);
-        }
+        self.send(Some(id), false, Op::Finish(finish), blobs);
         let bundle_ends_at = self.work.bundle_ends_at();
         if self.end_step(id) {
             // The bundle's last task writes for all, unless it takes too long.
@@ -95,7 +91,6 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     pub(crate) fn handle_cancel(&mut self, step: TaskId) {
-        self.close_channels_of(step);
         if self.work.dequeue_call(step) {
             self.tell(Some(step), Op::Withdraw);
         } else if self.work.cancel(step) {

@@ -61,7 +61,6 @@ pub fn run_ahead(seed: u64, trace: impl Into<Trace>) -> Report {
 fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) -> Report {
     let seed = setup.seed;
     let (nodes, mut nemesis) = (setup.machines.len(), draw_nemesis(&setup));
-    // Only an actor that may be restarted is given a direct channel.
     let allows_retries = nemesis.crashes_workers() || (setup.ahead_percent > 0 && seed.is_multiple_of(3));
     let mut workload = Workload::draw(seed, nodes, allows_retries);
     if setup.ahead_percent > 0 {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::{env, net::SocketAddr, sync::Arc, sync::LazyLock};
 
 use upwell_node::{Config, Hook, Input, Limits, Node, Output};
-use upwell_protocol::session::{Op, Reply, Request};
+use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{
     CallerId, Charter, DiskImage, DiskOp, Durability, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
     SessionId, Spec, TaskId, Time, UNIT,
@@ -29,8 +29,6 @@ pub struct Client {
     pub requests: u64,
     /// Those that it has been given, and has not finished.
     pub steps: Vec<Arc<Spec>>,
-    /// The worker at the other end of the last channel that it was given to call by.
-    pub channel: Option<SessionId>,
 }
 
 pub struct Cluster {
@@ -83,10 +81,7 @@ impl Cluster {
 
     pub fn open_session(&mut self, node: usize) -> SessionId {
         self.sessions += 1;
-        self.clients.insert(
-            SessionId(self.sessions),
-            Client { node, caller: None, requests: 0, steps: Vec::new(), channel: None },
-        );
+        self.clients.insert(SessionId(self.sessions), Client { node, caller: None, requests: 0, steps: Vec::new() });
         SessionId(self.sessions)
     }
 
@@ -95,11 +90,7 @@ impl Cluster {
     }
 
     pub fn request(&mut self, session: SessionId, request: Request) {
-        let Some(&Client { node, channel, .. }) = self.clients.get(&session) else { return };
-        if let (Op::Direct { spec, .. }, Some(callee)) = (&request.op, channel.and_then(|it| self.clients.get_mut(&it)))
-        {
-            callee.steps.push(spec.clone());
-        }
+        let Some(&Client { node, .. }) = self.clients.get(&session) else { return };
         self.tell(node, Input::Request { session, request });
     }
 
@@ -142,9 +133,6 @@ impl Cluster {
             }
             Output::Close(session) => return drop(self.clients.remove(&session)),
             Output::Reply { session, reply } => return self.hear(session, reply),
-            Output::Channel([caller, callee]) => {
-                return self.clients.get_mut(&caller).into_iter().for_each(|client| client.channel = Some(callee));
-            }
             Output::Panicked(line) => return self.panics.push(line),
             Output::Restart { reason, .. } => panic!("a node restarts, since {reason}"),
             _ => return,

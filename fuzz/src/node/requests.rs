@@ -10,7 +10,6 @@ use super::cluster::Cluster;
 use super::draws::Draws;
 use crate::generate::generate;
 
-/// A call by a direct channel reaches its actor even if the node refuses it.
 const MAX_RESULTS: u32 = 4;
 
 pub fn arrive(cluster: &mut Cluster, node: usize, draws: &mut Draws) {
@@ -49,7 +48,7 @@ pub fn send(cluster: &mut Cluster, draws: &mut Draws) {
         if step.is_some() && matches!(request.op, Op::Finish(_) | Op::Withdraw) {
             client.steps.remove(index);
         }
-        mend(&mut request.op, id, step.as_deref(), client.channel.is_some(), draws);
+        mend(&mut request.op, id, step.as_deref(), draws);
     }
     for (value, position) in values_of(&mut request.op).zip(id.position << 32..) {
         if let Body::Blob(blob) = &mut value.body
@@ -62,15 +61,9 @@ pub fn send(cluster: &mut Cluster, draws: &mut Draws) {
     cluster.request(session, request);
 }
 
-fn mend(op: &mut Op, fresh: TaskId, step: Option<&Spec>, has_channel: bool, draws: &mut Draws) {
+fn mend(op: &mut Op, fresh: TaskId, step: Option<&Spec>, draws: &mut Draws) {
     match op {
-        Op::Submit { spec, digest, site } => {
-            mend_spec(Arc::make_mut(spec), fresh, draws);
-            if has_channel && spec.callee().is_some() && !draws.rarely() {
-                *op = Op::Direct { spec: spec.clone(), digest: *digest, site: *site };
-            }
-        }
-        Op::Direct { spec, .. } => mend_spec(Arc::make_mut(spec), fresh, draws),
+        Op::Submit { spec, .. } => mend_spec(Arc::make_mut(spec), fresh, draws),
         Op::Put { id, .. } => {
             *id = fresh;
             draws.objects.push(fresh.result(0));

@@ -53,7 +53,7 @@ impl Scene<'_, '_> {
         tasks.into_iter().take(finished).try_for_each(|task| self.finish(task))
     }
 
-    /// A task that steps an actor, and comes to be given a direct channel to it.
+    /// A task that steps an actor.
     fn rollout(&mut self, driver: SessionId, task: Spec, steps: usize) -> Option<()> {
         let class = Spec { kind: Kind::Actor(plain_demand(0), Box::default()), returns: 0, ..task.clone() };
         let actor = self.submit(driver, None, class)?.actor();
@@ -77,9 +77,7 @@ impl Scene<'_, '_> {
         let (id, digest) = (self.next_id(session)?, Digest::default());
         let spec = Arc::new(Spec { id, driver: id.caller, ..spec });
         self.draws.objects.extend(spec.creates());
-        let is_direct = self.cluster.clients[&session].channel.is_some();
-        let op =
-            if is_direct { Op::Direct { spec, digest, site: None } } else { Op::Submit { spec, digest, site: None } };
+        let op = Op::Submit { spec, digest, site: None };
         self.send(session, within, op).map(|()| id)
     }
 

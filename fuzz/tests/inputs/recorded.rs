@@ -4,12 +4,10 @@ use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc};
 
 use bytes::Bytes;
 use upwell_fuzz::{log, stored, wire};
-use upwell_link::frame;
 use upwell_node::{Input, Output};
 use upwell_protocol::codec::{self, encode};
-use upwell_protocol::session::Op;
 use upwell_protocol::wire::{ClientFrame, NodeFrame};
-use upwell_protocol::{DiskOp, Files, Message, Volume, exclusive::Response};
+use upwell_protocol::{DiskOp, Files, Message, Volume};
 use upwell_sim::{HostId, Passage, Trace, run_seed};
 use upwell_store::copies::read_logs;
 
@@ -42,13 +40,6 @@ fn note_input(input: &Input, seeds: &mut Seeds) {
         Input::Request { request, .. } => {
             let frame = ClientFrame::Request(request.clone());
             seeds.add("wire", &[&[wire::CLIENT_FRAME], &encode(&frame)]);
-            let framed = frame::encode(&frame);
-            seeds.add("tray", &[&(framed.len() as u128).to_le_bytes(), &framed]);
-            match &request.op {
-                Op::Submit { spec, .. } => seeds.add("wire", &[&[wire::DIRECT_CALL], &encode(spec)]),
-                Op::Finish(finish) => seeds.add("wire", &[&[wire::DIRECT_RESPONSE], &encode(&Response::of(finish))]),
-                _ => {}
-            }
         }
         _ => {}
     }

@@ -1,7 +1,7 @@
 //! Ways to sleep on a socket and still be woken. Neither takes a lock, so any destructor may use them.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -43,7 +43,6 @@ impl Relay {
 pub struct Woken {
     pub readable: bool,
     pub writable: bool,
-    pub by_channel: bool,
     pub by_signal: bool,
     rung: bool,
 }
@@ -66,16 +65,14 @@ impl Bell {
         _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
     }
 
-    /// `channel` is watched only together with the socket.
-    pub fn sleep(&self, interest: Option<&Interest>, channel: Option<BorrowedFd>, timeout: Option<Duration>) -> Woken {
+    pub fn sleep(&self, interest: Option<&Interest>, timeout: Option<Duration>) -> Woken {
         let bell = || PollFd::new(&self.0, PollFlags::IN);
         let socket = interest.map(|interest| match &interest.relay {
             Some(relay) if interest.events == PollFlags::IN => PollFd::new(&relay.0, PollFlags::IN),
             _ => PollFd::new(&*interest.socket, interest.events),
         });
-        let channel = channel.map(|end| PollFd::from_borrowed_fd(end, PollFlags::IN));
-        let count = if socket.is_some() { 2 + usize::from(channel.is_some()) } else { 1 };
-        let mut watched = [bell(), socket.unwrap_or_else(bell), channel.unwrap_or_else(bell)];
+        let count = 1 + usize::from(socket.is_some());
+        let mut watched = [bell(), socket.unwrap_or_else(bell)];
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
         if poll(&mut watched[..count], timeout.as_ref()).is_err() {
             return Woken { by_signal: true, ..Woken::default() };
@@ -86,25 +83,19 @@ impl Bell {
         }
         let happened = |event| watched[1].revents().intersects(event | PollFlags::HUP | PollFlags::ERR);
         let (readable, writable) = (happened(PollFlags::IN), happened(PollFlags::OUT));
-        Woken { readable, writable, by_channel: !watched[2].revents().is_empty(), by_signal: false, rung }
+        Woken { readable, writable, by_signal: false, rung }
     }
 
     /// As [`Bell::sleep`], but until `awake_until` the thread keeps its core, unless another wants it.
-    pub fn doze(
-        &self,
-        interest: Option<Interest>,
-        channel: Option<BorrowedFd>,
-        awake_until: Option<Instant>,
-        timeout: Option<Duration>,
-    ) -> Woken {
+    pub fn doze(&self, interest: Option<Interest>, awake_until: Option<Instant>, timeout: Option<Duration>) -> Woken {
         while awake_until.is_some_and(|until| Instant::now() < until) {
-            let woken = self.sleep(interest.as_ref(), channel, Some(Duration::ZERO));
+            let woken = self.sleep(interest.as_ref(), Some(Duration::ZERO));
             if woken != Woken::default() {
                 return woken;
             }
             std::thread::yield_now();
         }
-        self.sleep(interest.as_ref(), channel, timeout)
+        self.sleep(interest.as_ref(), timeout)
     }
 }
 
@@ -154,11 +145,8 @@ impl Alarm {
                 self.due_us.store(NEVER, SeqCst);
                 return;
             }
-            let woken = self.bell.sleep(
-                interest.as_ref(),
-                None,
-                (due_us != NEVER).then(|| Duration::from_micros(due_us - now_us)),
-            );
+            let woken =
+                self.bell.sleep(interest.as_ref(), (due_us != NEVER).then(|| Duration::from_micros(due_us - now_us)));
             if woken.readable || woken.writable {
                 return;
             }

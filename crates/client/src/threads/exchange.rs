@@ -1,13 +1,12 @@
 //! How threads wait. Whichever comes first sleeps on the socket, so a lone thread never needs another's help.
 
 use std::ops::{Deref, DerefMut};
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use upwell_session::{self as session, ChannelId, Operation, Progress, Signal};
+use upwell_session::{self as session, Operation, Progress};
 
 use super::alarm::Alarm;
 use super::fork::Birthplace;
@@ -118,7 +117,6 @@ impl Exchange {
                     }
                     return Ok(output);
                 }
-                Progress::Pending(session::Want::Response(channel), _) => self.await_response(host, state, channel),
                 Progress::Pending(want, until) => {
                     if matches!(want, session::Want::Answer(_)) {
                         state.add_chores_to_question();
@@ -135,16 +133,6 @@ impl Exchange {
                 }
             };
         }
-    }
-
-    fn await_response(&self, host: &impl Host, mut state: Locked, channel: ChannelId) -> Result<Locked<'_>, Error> {
-        state.flush();
-        let end = state.channels.get(channel).cloned();
-        drop(state);
-        let signal = end.map_or(Ok(Signal::Closed), |end| end.await_response(host))?;
-        let mut state = self.open()?;
-        state.session.handle_signal(channel, signal);
-        Ok(state)
     }
 
     /// Returns when there may be something for this thread to do.
@@ -182,20 +170,12 @@ fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
     let is_reply = matches!(want, Want::Heard(want) if want != session::Want::Arrival);
     let asked_at = (is_reply || want == Want::Order).then(Instant::now);
     let awake_until = state.pool.vigil.until().or_else(|| state.spinner.until(asked_at?));
-    let end = state.session.listens_on().and_then(|channel| state.channels.get(channel)).cloned();
-    let channel = end.as_ref().map(|end| end.as_fd());
-    let woken = state.unlocked(|| bell.doze(interest, channel, awake_until, timeout));
+    let woken = state.unlocked(|| bell.doze(interest, awake_until, timeout));
     if let Some(asked_at) = asked_at {
         state.spinner.handle_wait(asked_at.elapsed());
     }
     if woken.readable {
         state.read();
-    }
-    if let Some(end) = end.filter(|end| woken.by_channel && state.session.listens_on() == Some(end.id))
-        && let Some(signal) = end.receive(Signal::Call)
-    {
-        state.session.handle_signal(end.id, signal);
-        state.wake_satisfied();
     }
     if woken.writable {
         state.flush();

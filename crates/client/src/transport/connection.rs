@@ -9,9 +9,9 @@ use bytes::Bytes;
 use rustix::event::PollFlags;
 use rustix::net::{RecvFlags, SendFlags, sockopt};
 use upwell_link::frame::{self, FrameReader};
-use upwell_link::{Error, rustls::ClientConnection, tls::Tls, tray::Tray, unix, unix::Enclosure};
+use upwell_link::{Error, rustls::ClientConnection, tls::Tls, unix};
 use upwell_protocol::session::Reply;
-use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
+use upwell_protocol::wire::{Chunk, Hello, NodeFrame};
 use upwell_protocol::{BlobId, CallerId, Map, NodeId, Value};
 
 use super::memory::Memory;
@@ -33,11 +33,6 @@ pub struct Connection {
     pub memory: Option<Arc<Memory>>,
     /// Counts the frames that show the node to be getting work done.
     pub signs_of_life: u64,
-    pub tray: Option<Tray>,
-    /// For the reply that follows it.
-    channel: Option<OwnedFd>,
-    /// Descriptors that await the frames that speak of them.
-    enclosures: VecDeque<Enclosure>,
     socket: Socket<Arc<Uninherited>>,
     /// Only to a node on this machine.
     relay: Option<Arc<Relay>>,
@@ -61,8 +56,8 @@ pub struct Welcome {
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are replies, and none is stored")]
 pub enum Heard {
-    /// With one delivery for each of the reply's values, and the socket of the channel that it speaks of.
-    Reply(Reply, Vec<Delivery>, Option<OwnedFd>),
+    /// With one delivery for each of the reply's values.
+    Reply(Reply, Vec<Delivery>),
     Allocated(BlobId, Option<u64>),
 }
 
@@ -104,9 +99,6 @@ impl Connection {
             outbox: Outbox::default(),
             memory: None,
             signs_of_life: 0,
-            tray: None,
-            channel: None,
-            enclosures: VecDeque::new(),
             socket: Socket(socket),
             relay: None,
             tls: None,
@@ -143,20 +135,10 @@ impl Connection {
         Ok(())
     }
 
-    /// Moves the request that was just queued to the tray, if it can,
-    /// where the node will find it a few milliseconds later.
-    pub fn leave_in_tray(&mut self) {
-        let Some(tray) = &mut self.tray else { return };
-        if self.outbox.divert(|frame| tray.leave(frame)) && !tray.is_watched() {
-            self.outbox.push(&ClientFrame::Knock);
-        }
-    }
-
     /// Reads what the socket has just now. Even after an error there may be something to hear.
     pub fn read(&mut self) -> Result<(), Error> {
         let Some(tls) = &mut self.tls else {
-            let mut socket = WithEnclosures(&self.socket.0, &mut self.enclosures);
-            return unless_blocked(self.reader.read_from(&mut socket).and_then(not_ended)).map(drop);
+            return unless_blocked(self.reader.read_from(&mut self.socket).and_then(not_ended)).map(drop);
         };
         let mut moved_bytes = 0;
         loop {
@@ -180,8 +162,7 @@ impl Connection {
                     let payloads = std::mem::take(&mut self.payloads);
                     payloads.into_iter().zip(reply.payloads_mut()).for_each(|(payload, place)| *place = payload);
                     let deliveries = reply.values().map(|value| self.deliver(value)).collect::<Result<_, _>>()?;
-                    let socket = self.channel.take_if(|_| matches!(reply, Reply::OfferChannel { .. } | Reply::Listen));
-                    return Ok(Some(Heard::Reply(reply, deliveries, socket)));
+                    return Ok(Some(Heard::Reply(reply, deliveries)));
                 }
                 NodeFrame::Allocated { blob, offset } => return Ok(Some(Heard::Allocated(blob, offset))),
                 NodeFrame::Lent { blob, offset, size_bytes } => {
@@ -189,8 +170,6 @@ impl Connection {
                     self.blobs.push_back((blob, loan.ok_or_else(|| breach("lent memory that it has not shared"))?));
                 }
                 NodeFrame::Chunk(chunk) => self.assemble(chunk)?,
-                NodeFrame::Tray => self.tray = self.enclosures.pop_front().flatten().and_then(|it| Tray::map(it).ok()),
-                NodeFrame::Channel => self.channel = self.enclosures.pop_front().flatten(),
                 NodeFrame::Status { .. } | NodeFrame::Observation(_) | NodeFrame::Finding(_) => {
                     return Err(breach("sent its status in a session"));
                 }
@@ -261,20 +240,9 @@ pub fn unless_blocked<T>(result: io::Result<T>) -> Result<Option<T>, Error> {
 /// Never blocks, and never raises SIGPIPE.
 pub struct Socket<T>(pub T);
 
-/// As [`Socket`], but it keeps the descriptors that come.
-struct WithEnclosures<'a>(&'a Uninherited, &'a mut VecDeque<Enclosure>);
-
 impl<T: AsFd> Read for Socket<T> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         Ok(rustix::net::recv(&self.0, bytes, RecvFlags::DONTWAIT)?.0)
-    }
-}
-
-impl Read for WithEnclosures<'_> {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        let (count, enclosure) = unix::receive(self.0, bytes, RecvFlags::DONTWAIT)?;
-        self.1.extend(enclosure);
-        Ok(count)
     }
 }
 

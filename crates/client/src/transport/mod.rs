@@ -1,7 +1,6 @@
 //! Finding a node, and moving frames and blobs to and from it.
 
 pub mod burst;
-pub mod channel;
 pub mod connection;
 pub mod dial;
 pub mod memory;

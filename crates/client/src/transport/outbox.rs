@@ -17,13 +17,10 @@ pub struct Outbox {
     blobs: VecDeque<(Vec<u8>, Chunk)>,
     /// The frames after the last blob.
     tail: Vec<u8>,
-    /// Where the last of them begins.
-    last_frame_at: usize,
 }
 
 impl Outbox {
     pub fn push(&mut self, frame: &ClientFrame) {
-        self.last_frame_at = self.tail.len();
         frame::encode_into(frame, &mut self.tail);
     }
 
@@ -39,15 +36,6 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         self.written == self.current.len() && self.blobs.is_empty() && self.tail.is_empty()
-    }
-
-    /// Offers the frame that was just pushed to `take`, if nothing else is unwritten. Returns whether it took it.
-    pub fn divert(&mut self, take: impl FnOnce(&[u8]) -> bool) -> bool {
-        let is_taken = self.last_frame_at == 0 && self.size_bytes() == self.tail.len() && take(&self.tail);
-        if is_taken {
-            self.tail.clear();
-        }
-        is_taken
     }
 
     /// Calls `write` once. The outbox must not be empty.

@@ -153,7 +153,7 @@ impl Capturer<'_> {
         state.former_memories.retain(|memory| memory.strong_count() > 0);
         descriptors.extend(state.former_memories.iter().filter_map(|it| it.upgrade()).flat_map(|it| it.descriptors()));
         let (connection, memory) = local(&state);
-        descriptors.extend(connection.descriptors().chain(state.channels.descriptors()));
+        descriptors.extend(connection.descriptors());
         descriptors.extend(state.memories().flat_map(|memory| memory.pipes_to_children()));
         Ok(Holdings { refs: self.0.lease.all_refs(), descriptors, ranges: memory.pin(), memory })
     }

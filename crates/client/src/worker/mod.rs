@@ -1,6 +1,5 @@
 //! What only a worker does: take orders, and answer them.
 
-mod bearing;
 pub mod capturer;
 pub mod effort;
 pub mod last_words;
@@ -149,8 +148,7 @@ impl Worker<'_> {
         let now = state.now();
         let (State { session, pool, .. }, took_us) = (&mut *state, step.took_us(now));
         let work_us = if step.is_task { 0 } else { pool.work_of_call_us(session.work(), took_us) };
-        pool.bearing.handle_call(took_us, session.is_direct_call(own));
-        pool.vigil.handle_finish(pool.bearing.is_sharing());
+        pool.vigil.handle_finish();
         if step.is_task || checkpoint.is_some() {
             state.inherit_holds();
         }

@@ -5,7 +5,6 @@ use std::time::Instant;
 use upwell_protocol::TaskId;
 use upwell_session::{Order, Work};
 
-use super::bearing::Bearing;
 use super::effort::EffortMeter;
 use super::long_steps::LongSteps;
 use super::vigil::Vigil;
@@ -19,7 +18,6 @@ pub struct Pool {
     /// The keeper is to end, since an image is about to be taken or restored.
     pub is_suspended: bool,
     pub vigil: Vigil,
-    pub bearing: Bearing,
     effort: EffortMeter,
 }
 

@@ -7,9 +7,6 @@ use upwell_protocol::UNIT;
 use crate::Order;
 
 const LENGTH: Duration = Duration::from_micros(500);
-/// An actor that shares its core stays even while one task hands it over to the next. A core that fell idle would take
-/// in another actor, and the two would then take turns on it.
-const SHARING_LENGTH: Duration = Duration::from_millis(10);
 /// After this many calls in a row have come too late, the actor sleeps until one comes soon again.
 const MAX_MISSES: u32 = 4;
 
@@ -18,7 +15,6 @@ pub struct Vigil {
     /// The actor has reserved most of a core, so the time is its own to spend.
     has_core: bool,
     idle_since: Option<Instant>,
-    length: Duration,
     misses: u32,
 }
 
@@ -27,16 +23,15 @@ impl Vigil {
         let Some(spec) = order.spec() else { return };
         self.has_core |= spec.demand().is_some_and(|demand| 2 * demand.resources.cpu > UNIT);
         if let Some(since) = self.idle_since.take() {
-            self.misses = if since.elapsed() < 2 * self.length { 0 } else { self.misses.saturating_add(1) };
+            self.misses = if since.elapsed() < 2 * LENGTH { 0 } else { self.misses.saturating_add(1) };
         }
     }
 
-    pub fn handle_finish(&mut self, is_sharing: bool) {
-        self.length = if is_sharing { SHARING_LENGTH } else { LENGTH };
+    pub fn handle_finish(&mut self) {
         self.idle_since = self.has_core.then(Instant::now);
     }
 
     pub fn until(&self) -> Option<Instant> {
-        self.idle_since.filter(|_| self.misses < MAX_MISSES).map(|since| since + self.length)
+        self.idle_since.filter(|_| self.misses < MAX_MISSES).map(|since| since + LENGTH)
     }
 }

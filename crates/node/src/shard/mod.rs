@@ -204,7 +204,6 @@ impl Shard {
                     self.interruptions.dismiss(cx, executor, worker);
                 }
             }
-            Effect::Held(actor) => self.interruptions.suspect(cx.now, actor),
             Effect::Cancelled(step) => self.interruptions.cancel(step),
             Effect::Posted(to, count) => {
                 self.advances.handle_posted(to);

@@ -87,8 +87,8 @@ pub struct Totals {
     pub copies_dropped: u64,
     /// How often a caller was told to wait, because what it submits is backing up.
     pub held_back: u64,
-    /// From handing a step to a worker that is free until its result is back, less the time that it ran. That is timed
-    /// by the node or, on a direct channel, by the caller. Waiting for a core, and saves that precede a read, are not in it.
+    /// From handing a step to a worker that is free until its result is back, less the time that it ran.
+    /// Waiting for a core, and saves that precede a read, are not in it.
     pub overhead: Histogram,
     /// A sample of the time from sending a batch of the log until every copy has it.
     pub saves: Histogram,
@@ -168,15 +168,8 @@ pub enum Remark {
         cause: String,
         traceback: String,
     },
-    Tally(Tally),
     /// From a driver: what its program is called.
     Name(String),
-}
-
-/// Work that the node does not see, or sees too late to time.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    pub direct_overhead: Histogram,
 }
 
 /// One run of a task or a call.

@@ -89,7 +89,7 @@ impl Playback {
                         self.blobs.extend(partial.remove(&blob).map(|bytes| (blob, bytes.into())));
                     }
                 }
-                ClientFrame::Written(_) | ClientFrame::Return(_) | ClientFrame::Knock | ClientFrame::Goodbye => {}
+                ClientFrame::Written(_) | ClientFrame::Return(_) | ClientFrame::Goodbye => {}
             }
         }
     }

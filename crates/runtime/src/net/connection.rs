@@ -1,6 +1,5 @@
 //! Frames over a socket that never blocks, in TLS or not.
 
-use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::{mem, sync::Arc, time::Duration};
@@ -9,7 +8,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{self, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use serde::{Serialize, de::DeserializeOwned};
 use upwell_link::frame::{self, FrameReader};
-use upwell_link::{Error, rustls, unix};
+use upwell_link::{Error, rustls};
 
 /// The most that one connection encrypts or decrypts in a turn, so that a large frame delays no other connection.
 pub const TURN_BYTES: usize = 256 << 10;
@@ -42,8 +41,6 @@ pub struct Connection {
     sent_bytes: usize,
     /// Set if this stands in for a connection that is lent, which had so much still to send.
     lent_backlog_bytes: Option<usize>,
-    /// Each goes with a write of its own, as early as it can, and so no later than the frame that speaks of it.
-    enclosures: VecDeque<OwnedFd>,
 }
 
 impl Connection {
@@ -52,8 +49,8 @@ impl Connection {
     }
 
     fn over(socket: Socket) -> Self {
-        let (incoming, outgoing, enclosures) = Default::default();
-        Connection { socket, tls: None, incoming, outgoing, sent_bytes: 0, lent_backlog_bytes: None, enclosures }
+        let (incoming, outgoing) = Default::default();
+        Connection { socket, tls: None, incoming, outgoing, sent_bytes: 0, lent_backlog_bytes: None }
     }
 
     pub fn secure(socket: impl Into<OwnedFd>, tls: impl Into<rustls::Connection>) -> io::Result<Self> {
@@ -77,7 +74,6 @@ impl Connection {
     pub fn take_back(&mut self, lent: Self) {
         let mut stand_in = mem::replace(self, lent);
         self.outgoing.append(&mut stand_in.outgoing);
-        self.enclosures.append(&mut stand_in.enclosures);
     }
 
     /// Reads once. A short read shows that the socket is drained, which saves asking again. The end is an error.
@@ -128,11 +124,6 @@ impl Connection {
         frame::encode_into(frame, &mut self.outgoing);
     }
 
-    /// Only on a Unix socket. A frame that speaks of the descriptor must be queued next.
-    pub fn enclose(&mut self, descriptor: OwnedFd) {
-        self.enclosures.push_back(descriptor);
-    }
-
     pub fn queue_encoded(&mut self, frames: &[u8]) {
         self.outgoing.extend_from_slice(frames);
     }
@@ -152,11 +143,6 @@ impl Connection {
             Some(tls) => {
                 self.sent_bytes += tls.writer().write(unsent)?;
                 tls.write_tls(&mut &self.socket).map(drop)
-            }
-            None if let Some(descriptor) = self.enclosures.front() => {
-                let bytes = if self.enclosures.len() > 1 { &unsent[..1] } else { unsent };
-                let sent = unix::send_with(&self.socket, bytes, descriptor.as_fd());
-                sent.map(|count| self.sent_bytes += count).inspect(|()| drop(self.enclosures.pop_front()))
             }
             None => (&self.socket).write(unsent).map(|count| self.sent_bytes += count),
         };

@@ -6,10 +6,9 @@ mod holdings;
 mod outbox;
 mod session;
 mod template;
-mod trays;
 
 use std::os::fd::AsFd;
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::net::UnixListener;
 use std::{io, mem, sync::Arc};
 
 use consoles::Consoles;
@@ -21,7 +20,6 @@ use rustix::net::Shutdown;
 use session::{Role, Session, slice_for};
 pub use template::{Template, WORKER_ENVIRONMENT};
 use tracing::warn;
-use trays::Trays;
 use upwell_link::unix;
 use upwell_node::Input;
 use upwell_protocol::session::{Notice, Op, Reply};
@@ -56,7 +54,6 @@ pub struct Sessions {
     /// An array may outlive its session, and must not change under its reader. So what a process has not given back
     /// is kept until the process ends.
     departed: Map<SessionId, (Process, Holdings)>,
-    trays: Trays,
     favours: Favours,
     pub template: Template,
     pub consoles: Consoles,
@@ -74,7 +71,7 @@ impl Sessions {
     ) -> io::Result<Self> {
         os::watch(registry, &listener, tokens::LISTENER)?;
         let lines = Switchboard::new(registry, tokens::SESSIONS)?.with_io_queue(io_queue);
-        let (draining, stranded, departed, trays, favours, complaints) = Default::default();
+        let (draining, stranded, departed, favours, complaints) = Default::default();
         Ok(Sessions {
             listener,
             accept_at: None,
@@ -82,7 +79,6 @@ impl Sessions {
             draining,
             stranded,
             departed,
-            trays,
             favours,
             template,
             consoles: Consoles::new(node, registry)?,
@@ -146,18 +142,11 @@ impl Sessions {
     }
 
     pub fn receive(&mut self, now: Time, blobs: &Blobs, inbox: &mut Inbox) {
-        let unread = self.lines.take_unread();
-        if unread.is_empty() && !self.trays.is_nearly_due(now) {
-            return;
-        }
-        for id in unread.into_iter().map(SessionId) {
+        for id in self.lines.take_unread().into_iter().map(SessionId) {
             let read = self.lines.read(id.0).map_err(Fault::from);
             if let Err(fault) = self.deliver(now, id, blobs, inbox).and(read) {
                 self.end(id, &fault, inbox);
             }
-        }
-        for (id, error) in self.trays.collect(now, inbox) {
-            self.end(id, &error.into(), inbox);
         }
     }
 
@@ -177,19 +166,12 @@ impl Sessions {
                 _ if !matches!(session.role, Role::Driver | Role::Worker) => {}
                 ClientFrame::Request(request) => {
                     session.is_returning = false;
-                    session.last_request = request.number;
-                    match (&request.op, session.worker_pid()) {
-                        (Op::Finish(_), Some(pid)) => {
-                            session.note_finish();
-                            self.consoles.finish_lines(pid, inbox);
-                        }
-                        // The last reply that the step read may have come directly, and be in its actor's tray.
-                        (Op::KeepRecording { .. }, _) => self.trays.empty_all(inbox),
-                        _ => {}
+                    if let (Op::Finish(_), Some(pid)) = (&request.op, session.worker_pid()) {
+                        session.note_finish();
+                        self.consoles.finish_lines(pid, inbox);
                     }
-                    self.trays.deliver(id, request, inbox)?;
+                    inbox.push(Input::Request { session: id, request });
                 }
-                ClientFrame::Knock => self.trays.watch(now, id),
                 ClientFrame::Allocate { blob, .. } if !session.local => self.grant(id, blob, None, blobs),
                 ClientFrame::Allocate { blob, size_bytes } => match blobs.store.arena.allocate(size_bytes) {
                     Some(room) => self.grant(id, blob, Some(room), blobs),
@@ -254,23 +236,6 @@ impl Sessions {
         }
     }
 
-    /// If a worker is left without its end, the other finds that it has hung up.
-    pub fn join(&mut self, now: Time, workers: [SessionId; 2], blobs: &Blobs) {
-        let Ok(ends) = UnixStream::pair().map(<[_; 2]>::from) else { return };
-        for (id, end) in workers.into_iter().zip(ends) {
-            // A frame that waited for a blob would leave its descriptor with no bytes to go with.
-            let line = self.lines.get(id.0).filter(|line| line.state.outbox.len() == 0);
-            let (Some(line), Ok(theirs)) = (line, end.try_clone()) else { continue };
-            line.state.channel = Some(end);
-            let tray = self.trays.add(now, id, line.state.last_request).map(|memory| (memory, NodeFrame::Tray));
-            for (descriptor, frame) in tray.into_iter().chain([(theirs.into(), NodeFrame::Channel)]) {
-                self.lines.get(id.0).expect("it was looked at").connection.enclose(descriptor);
-                self.send(id, frame, blobs);
-            }
-            self.trays.watch(now, id);
-        }
-    }
-
     /// Kills a worker. Its session ends once all that it wrote has been read.
     pub fn favour(&mut self, now: Time, id: SessionId) {
         if let Some(worker) = self.lines.get(id.0).and_then(|line| line.state.process.as_ref()) {
@@ -323,7 +288,6 @@ impl Sessions {
     }
 
     fn end(&mut self, id: SessionId, fault: &Fault, inbox: &mut Inbox) {
-        self.trays.empty(id, inbox);
         let Some(line) = self.lines.get(id.0) else { return };
         let Session { role, local, is_dismissed, is_returning, .. } = line.state;
         self.remove(id);
@@ -340,10 +304,6 @@ impl Sessions {
     fn remove(&mut self, id: SessionId) {
         let Some((_, session)) = self.lines.remove(id.0) else { return };
         session.kill_if_worker();
-        self.trays.remove(id);
-        if let Some(end) = &session.channel {
-            _ = end.shutdown(std::net::Shutdown::Both);
-        }
         if let Some(process) = session.process.filter(|_| session.holdings.is_mapped()) {
             self.departed.insert(id, (process, session.holdings));
         }
@@ -409,7 +369,6 @@ impl Sessions {
         earliest([
             self.accept_at,
             self.template.deadline(),
-            self.trays.deadline(),
             self.favours.deadline(),
             self.stranded.values().min().copied(),
         ])

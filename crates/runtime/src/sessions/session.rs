@@ -1,7 +1,5 @@
 //! One client: who it has turned out to be, and what the node keeps for it.
 
-use std::os::unix::net::UnixStream;
-
 use upwell_link::cores::{ACTOR_SLICE, TASK_SLICE};
 use upwell_node::Input;
 use upwell_protocol::session::Reply;
@@ -23,10 +21,6 @@ pub struct Session {
     pub process: Option<Process>,
     pub holdings: Holdings,
     pub outbox: Outbox,
-    /// The number of the last request that came by its socket.
-    pub last_request: u64,
-    /// Its end of its latest channel, to be shut when it ends, since a child of its own may have inherited that.
-    pub channel: Option<UnixStream>,
     /// The node has had it killed, so its death is not its own fault.
     pub is_dismissed: bool,
     /// Of a worker.

@@ -5,10 +5,10 @@ use upwell_protocol::{
     ActorOptions, Blob, Body, CallerId, Demand, Digest, Duration, INLINE_LIMIT_BYTES, Kind, Map, Name, ObjectId,
     Resources, SessionId, Spec, Time, Value, codec,
 };
-use upwell_session::{self as session, Output, Program, Purpose, Session, Signal, Staged, Urgency};
+use upwell_session::{self as session, Output, Program, Purpose, Session, Staged, Urgency};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Content, Datum, End, Order, Upload};
+use super::{Content, Datum, Order, Upload};
 use crate::costs::micros;
 use crate::machine::{Context, Event};
 use crate::meter::Count;
@@ -24,7 +24,6 @@ pub struct Caller {
     pub socket: SessionId,
     /// How far the process has got. It runs ahead of the machine's clock while it has no need to wait.
     pub clock: Time,
-    pub ends: Vec<End>,
     core: usize,
     code: Map<&'static str, ObjectId>,
     /// Blobs that the next request names.
@@ -39,9 +38,9 @@ pub fn digest_of(bytes: &[u8]) -> Digest {
 impl Caller {
     pub fn new(socket: SessionId, role: session::Role) -> Self {
         let id = CallerId { shard: Default::default(), epoch: Default::default(), serial: 0 };
-        let (clock, ends, core, code, attachments, unsent) = Default::default();
+        let (clock, core, code, attachments, unsent) = Default::default();
         let session = Session::new(id, role, true);
-        Caller { session, socket, clock, ends, core, code, attachments, unsent }
+        Caller { session, socket, clock, core, code, attachments, unsent }
     }
 
     pub fn wake(&mut self, cx: &mut Context) {
@@ -67,25 +66,14 @@ impl Caller {
             match output {
                 Output::Request(request, blobs) => {
                     self.spend(cx.shape.costs.python_us, cx);
-                    cx.meter
-                        .add(Count::Submissions, matches!(request.op, Op::Submit { .. } | Op::Direct { .. }).into());
+                    cx.meter.add(Count::Submissions, matches!(request.op, Op::Submit { .. }).into());
                     let upload = |blob: Staged| Upload::Blob(blob.id, Content::of(&blob.bytes.unwrap_or_default()));
                     self.unsent.extend(blobs.into_iter().map(upload).chain([Upload::Request(request)]));
                 }
                 Output::Write(Urgency::Now) => self.write(cx),
-                Output::Write(Urgency::Unread) => {
-                    let last = Vec::from_iter(self.unsent.pop());
-                    self.write(cx);
-                    cx.agenda.add(self.clock, Event::InTray(self.socket, last));
-                }
-                Output::Signal(channel, signal) => {
-                    let Some(place) = self.ends.iter().position(|end| end.channel == channel) else { continue };
-                    let end = if matches!(signal, Signal::Closed) { self.ends.remove(place) } else { self.ends[place] };
-                    end.send(self.clock, signal, cx);
-                }
                 // What may wait is written when the process next stops.
                 Output::Write(Urgency::Soon) => {}
-                Output::Knock | Output::Read | Output::Interrupt(_) | Output::Warned => {}
+                Output::Read | Output::Interrupt(_) | Output::Warned => {}
             }
         }
     }
@@ -130,7 +118,7 @@ impl Caller {
         let (id, value) =
             (self.session.next_id(), self.pack(Datum { size_bytes: function.code_bytes(), ..Datum::default() }, cx));
         let (put, blobs) = (Op::Put { id, value, digest: Digest::default(), kind: PutKind::Code }, self.take_blobs());
-        self.session.propose(self.clock, Default::default(), Purpose::Code, put, blobs);
+        self.session.propose(Default::default(), Purpose::Code, put, blobs);
         self.code.insert(function.label(), id.result(0));
         id.result(0)
     }

@@ -1,7 +1,6 @@
 //! Drivers and workers. A word stands for each value, which is enough to tell a right answer from a wrong one.
 
 mod caller;
-mod channel;
 mod port;
 mod process;
 mod thread;
@@ -10,7 +9,6 @@ use bytes::Bytes;
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{BlobId, ObjectId, Value};
 
-pub use self::channel::End;
 pub use self::port::{Order, Port, Watch};
 pub use self::process::Process;
 

@@ -1,14 +1,12 @@
 //! A driver with its script, or a worker with a task or an actor.
 
-use std::collections::VecDeque;
-
 use upwell_protocol::session::{Finish, Op, Reply, Run};
 use upwell_protocol::{Kind, SessionId, Time, Value, codec};
-use upwell_session::{self as session, Answer, ChannelId, Order, Role, Signal};
+use upwell_session::{self as session, Answer, Order, Role};
 
 use super::caller::{Caller, digest_of};
 use super::thread::Thread;
-use super::{Datum, Delivery, End, Port, unpack};
+use super::{Datum, Delivery, Port, unpack};
 use crate::machine::{Context, Event};
 use crate::meter::Count;
 use crate::programs::{Function, Inputs, Program, Script};
@@ -24,16 +22,14 @@ pub struct Process {
     threads_started: u32,
     /// An actor's state is the word and the refs that its last step returned, at the size that its constructor did.
     state: Datum,
-    /// Of the channels that the node's next replies speak of.
-    pub offered: VecDeque<End>,
     alarm: Option<Time>,
 }
 
 impl Process {
     pub fn new(socket: SessionId, script: Option<Script>) -> Self {
-        let (threads, threads_started, state, offered, alarm) = Default::default();
+        let (threads, threads_started, state, alarm) = Default::default();
         let caller = Caller::new(socket, if script.is_some() { Role::BoundDriver } else { Role::Worker });
-        Process { caller, script, threads, threads_started, state, offered, alarm }
+        Process { caller, script, threads, threads_started, state, alarm }
     }
 
     pub fn handle_replies(&mut self, deliveries: Vec<Delivery>, cx: &mut Context) {
@@ -52,22 +48,14 @@ impl Process {
         self.advance(cx);
     }
 
-    pub fn handle_signal(&mut self, channel: ChannelId, signal: Signal, cx: &mut Context) {
-        self.caller.wake(cx);
-        self.caller.session.handle_signal(channel, signal);
-        self.advance(cx);
-    }
-
     fn hear(&mut self, delivery: Delivery, cx: &mut Context) {
-        let Caller { session, clock, ends, .. } = &mut self.caller;
+        let Caller { session, clock, .. } = &mut self.caller;
         if let Reply::Welcome { caller, saves, .. } = delivery.reply {
             (session.caller, session.saves) = (caller, saves);
             return self.script.take().into_iter().for_each(|script| self.start(script, None));
         }
-        let end = self.offered.pop_front_if(|_| matches!(delivery.reply, Reply::OfferChannel { .. } | Reply::Listen));
-        ends.extend(end);
         let values = delivery.values();
-        if let Err(fault) = session.handle_reply(*clock, delivery.reply, values, end.map(|end| end.channel)) {
+        if let Err(fault) = session.handle_reply(*clock, delivery.reply, values) {
             cx.meter.wrong.push(format!("a session ended: {fault:?}"));
         }
         for (ticket, answer) in session.take_arrivals() {

@@ -195,7 +195,7 @@ impl Thread {
 
     fn propose(&mut self, id: TaskId, op: Op, caller: &mut Caller) -> Awaited {
         let blobs = caller.take_blobs();
-        Awaited::Identity(caller.session.propose(caller.clock, self.context, Purpose::Shown, op, blobs), id)
+        Awaited::Identity(caller.session.propose(self.context, Purpose::Shown, op, blobs), id)
     }
 
     pub fn wake(&mut self) {

@@ -13,7 +13,6 @@ use upwell_node::{Config, Limits, Replay};
 use upwell_protocol::{
     BlobId, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, SessionId, Time, View, Volume,
 };
-use upwell_session::{ChannelId, Signal};
 use upwell_sim::{Agenda, Rng, address_of, mix};
 
 pub use self::network::Packet;
@@ -44,13 +43,6 @@ pub enum Event {
     BlobWritten(BlobId),
     WorkerUp,
     FromClient(SessionId, Vec<Upload>),
-    /// The same, but it does not wake the node.
-    InTray(SessionId, Vec<Upload>),
-    Signal {
-        to: SessionId,
-        channel: ChannelId,
-        signal: Signal,
-    },
     ToClient(SessionId, Vec<Delivery>),
     /// The thread with this number has slept or computed for long enough.
     Wake(SessionId, u32),

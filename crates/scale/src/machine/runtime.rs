@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, DiskImage, DiskOp, Duration, Map, Message, PartialBlob, Peer, SessionId, Time, Value};
+use upwell_protocol::{BlobId, DiskImage, DiskOp, Map, Message, PartialBlob, Peer, SessionId, Time, Value};
 use upwell_sim::host_at;
 
 use super::disk::Disk;
@@ -22,8 +22,6 @@ use crate::meter::Count;
 use crate::programs::Script;
 
 const NEVER: Time = Time(u64::MAX);
-/// A node that nothing wakes looks in its workers' trays this often.
-const TRAY_GAP: Duration = Duration::from_millis(8);
 
 pub struct Runtime {
     node: Node,
@@ -114,16 +112,8 @@ impl Runtime {
                 self.input(Input::WorkerStarted(session, Default::default()), cx);
             }
             Event::FromClient(session, uploads) => self.accept(session, uploads, cx),
-            Event::InTray(session, uploads) => {
-                let due = self.next_turn.min(self.busy_until + TRAY_GAP);
-                self.accept(session, uploads, cx);
-                self.next_turn = self.next_turn.max(due);
-            }
             Event::ToClient(to, deliveries) => self.sessions.with(to, |client| client.handle_replies(deliveries, cx)),
             Event::Wake(to, thread) => self.sessions.with(to, |client| client.handle_alarm(thread, cx)),
-            Event::Signal { to, channel, signal } => {
-                self.sessions.with(to, |client| client.handle_signal(channel, signal, cx))
-            }
             Event::BlobMirrored(blob) if self.blobs.contains_key(&blob) => self.input(Input::BlobMirrored(blob), cx),
             Event::BlobMirrored(_) | Event::BlobWritten(_) => {}
         }
@@ -288,7 +278,6 @@ impl Runtime {
             Output::StartWorker(_) => self.sessions.fork(now, cx),
             Output::Favour(_) | Output::Keep(_) => {}
             Output::Close(session) | Output::Dismiss(session) => self.sessions.close(session),
-            Output::Channel(workers) => self.sessions.join(workers),
             Output::Event(_) | Output::Log(_) => {}
             Output::Panicked(line) => panic!("{line}"),
             Output::Restart { .. } | Output::Disown { .. } => self.has_ended = true,
@@ -311,8 +300,6 @@ fn read_for(event: &Event, cx: &Context) -> Option<(u64, f64)> {
             Some((packet.sender() as u64, cx.shape.costs.packet_us))
         }
         Event::FromClient(session, _) => Some((session.0, cx.shape.costs.syscall_us)),
-        // It must not overtake what came by the socket.
-        Event::InTray(session, _) => Some((session.0, 0.0)),
         _ => None,
     }
 }

@@ -1,11 +1,10 @@
 //! A node's clients, and what is on its way to them.
 
 use upwell_protocol::{Map, SessionId, Time};
-use upwell_session::ChannelId;
 
 use super::io_threads::IoThreads;
 use super::{Context, Event};
-use crate::client::{Delivery, End, Process};
+use crate::client::{Delivery, Process};
 use crate::costs::micros;
 use crate::programs::Script;
 
@@ -16,7 +15,6 @@ const FORKS_AT_ONCE: f64 = 8.0;
 pub struct Sessions {
     clients: Map<SessionId, Process>,
     opened: u64,
-    channels: u64,
     forked_at: Time,
     /// This turn's.
     replies: Vec<(SessionId, Vec<Delivery>)>,
@@ -46,13 +44,6 @@ impl Sessions {
         let start_us = cx.shape.costs.worker_start_us;
         self.forked_at = self.forked_at.max(now) + micros(start_us / FORKS_AT_ONCE);
         cx.agenda.add(self.forked_at + micros(start_us), Event::WorkerUp);
-    }
-
-    pub fn join(&mut self, [one, other]: [SessionId; 2]) {
-        self.channels += 1;
-        let channel = ChannelId(self.channels);
-        self.with(one, |client| client.offered.push_back(End { channel, peer: other }));
-        self.with(other, |client| client.offered.push_back(End { channel, peer: one }));
     }
 
     pub fn queue(&mut self, session: SessionId, delivery: Delivery) {

@@ -268,7 +268,7 @@ impl Local {
         self.lend(taken, -1);
     }
 
-    pub fn lend(&mut self, taken: &Shape, sign: i64) {
+    fn lend(&mut self, taken: &Shape, sign: i64) {
         self.load.free.cpu += sign * taken.resources.cpu;
         for name in taken.terms.seat.iter().flat_map(|seat| seat.names("CPU")) {
             if let Some(amount) = taken.resources.other.get(&name) {

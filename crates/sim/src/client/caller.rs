@@ -6,9 +6,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::session::{Op, PutKind};
 use upwell_protocol::{Blob, Body, CallerId, Digest, Duration, Map, ObjectId, TaskId, Time, Value, codec, earliest};
-use upwell_session::{ChannelId, Fault, Output, Purpose, Role, Session, Signal, Staged, Urgency};
+use upwell_session::{Fault, Output, Purpose, Role, Session, Staged, Urgency};
 
-use super::channel::End;
 use super::pipe::{Delivery, Pipe, Upload};
 use super::wiretap::Wiretap;
 use crate::context::Context;
@@ -17,9 +16,8 @@ use crate::workload::{BLOB_BYTES, Datum, FunctionId, digest_of};
 
 /// How long a write that has been put off waits. A crash meanwhile loses it.
 const WRITE_DELAY: Duration = Duration::from_micros(200);
-/// How often a write that may be put off is, and how often a direct channel finds the node's socket full.
+/// How often a write that may be put off is.
 const COALESCE_PERCENT: usize = 30;
-const FULL_SOCKET_PERCENT: usize = 1;
 
 pub struct Caller {
     pub session: Session,
@@ -33,9 +31,6 @@ pub struct Caller {
     code: Map<usize, ObjectId>,
     /// Blobs that the next request names.
     attachments: Vec<Staged>,
-    ends: Vec<End>,
-    /// What has come by channels that the process has no end of, or not yet.
-    strays: Vec<(ChannelId, Signal)>,
     write_by: Option<Time>,
 }
 
@@ -51,9 +46,9 @@ pub fn submission_digest(seed: Digest, args: &[u8]) -> Digest {
 
 impl Caller {
     pub fn new(id: CallerId, role: Role, saves: bool, pipe: Pipe, cx: &Context) -> Self {
-        let (receipts, interrupted, code, attachments, ends, strays, write_by) = Default::default();
+        let (receipts, interrupted, code, attachments, write_by) = Default::default();
         let (session, pipe, wiretap) = (Session::new(id, role, saves), Some(pipe), Wiretap::new(id, cx));
-        Caller { session, pipe, wiretap, receipts, interrupted, code, attachments, ends, strays, write_by }
+        Caller { session, pipe, wiretap, receipts, interrupted, code, attachments, write_by }
     }
 
     /// The value must be named by a request that is given [`Caller::take_blobs`].
@@ -78,7 +73,7 @@ impl Caller {
             let (value, digest) = (Value::inline(codec::encode(&datum)), Digest::default());
             cx.oracle.put(id, None, 0, digest, datum);
             let put = Op::Put { id, value, digest, kind: PutKind::Code };
-            self.session.propose(cx.now(), Default::default(), Purpose::Code, put, Vec::new());
+            self.session.propose(Default::default(), Purpose::Code, put, Vec::new());
             id.result(0)
         })
     }
@@ -103,21 +98,9 @@ impl Caller {
     pub fn hear(&mut self, delivery: Delivery, cx: &mut Context) -> Result<(), Fault> {
         self.wiretap.note_reply(&delivery.reply, cx);
         let values = delivery.reply.values().map(|value| delivery.unpack(value, &mut cx.oracle)).collect();
-        let channel = delivery.channel.as_ref().map(|end| end.channel);
-        self.ends.extend(delivery.channel);
-        self.session.handle_reply(cx.now(), delivery.reply, values, channel).inspect_err(|it| self.judge(it, cx))?;
-        for (channel, signal) in self.strays.extract_if(.., |(stray, _)| Some(*stray) == channel) {
-            self.session.handle_signal(channel, signal);
-        }
+        self.session.handle_reply(cx.now(), delivery.reply, values).inspect_err(|it| self.judge(it, cx))?;
         self.carry_out(cx);
         Ok(())
-    }
-
-    pub fn hear_signal(&mut self, channel: ChannelId, signal: Signal) {
-        match self.ends.iter().any(|end| end.channel == channel) {
-            true => self.session.handle_signal(channel, signal),
-            false => self.strays.push((channel, signal)),
-        }
     }
 
     pub fn resume(&mut self, pipe: Pipe, applied: u64, cx: &mut Context) -> Result<(), Fault> {
@@ -154,17 +137,16 @@ impl Caller {
         while let Some(output) = self.session.poll_output() {
             match output {
                 Output::Request(request, blobs) => {
-                    self.wiretap.note_request(&request, cx);
+                    self.wiretap.note_request(&request);
                     let blobs = blobs.into_iter().map(|it| Upload::Blob(it.id, it.bytes.expect("none is placed")));
                     if let Some(pipe) = &mut self.pipe {
                         pipe.queue(blobs.chain([Upload::Request(request.into())]));
                     }
                 }
                 Output::Write(urgency) => self.write(urgency, cx),
-                Output::Signal(channel, signal) => self.signal(channel, signal, cx),
                 Output::Interrupt(step) => self.interrupted.push(step),
                 // A simulated process and its node hear all that arrives, at once.
-                Output::Knock | Output::Read | Output::Warned => {}
+                Output::Read | Output::Warned => {}
             }
         }
     }
@@ -177,25 +159,12 @@ impl Caller {
         let is_put_off = match urgency {
             Urgency::Now => false,
             Urgency::Soon => cx.rng.percent(COALESCE_PERCENT),
-            Urgency::Unread => cx.rng.percent(FULL_SOCKET_PERCENT),
         };
         if is_put_off {
             self.write_by.get_or_insert(cx.now() + WRITE_DELAY);
             return;
-        } else if urgency == Urgency::Unread {
-            pipe.use_tray(cx);
         }
         pipe.flush(cx);
         self.write_by = None;
-    }
-
-    fn signal(&mut self, channel: ChannelId, signal: Signal, cx: &mut Context) {
-        let Some(place) = self.ends.iter().position(|end| end.channel == channel) else { return };
-        if matches!(signal, Signal::Closed) || self.pipe.as_ref().is_none_or(Pipe::has_unwritten) {
-            self.ends.remove(place).send(Signal::Closed, cx);
-            self.session.handle_signal(channel, Signal::Closed);
-        } else {
-            self.ends[place].send(signal, cx);
-        }
     }
 }

@@ -2,7 +2,6 @@
 
 mod caller;
 mod captures;
-mod channel;
 mod demand;
 mod driver;
 mod memory;
@@ -15,7 +14,6 @@ mod wiretap;
 mod work;
 mod worker;
 
-pub use channel::End;
 pub use driver::{Driver, DriverEvent};
 pub use pipe::{Delivery, Pipe, Upload};
 pub use worker::Worker;

@@ -2,9 +2,8 @@
 
 use bytes::Bytes;
 use upwell_protocol::session::{Reply, Request};
-use upwell_protocol::{BlobId, Duration, Failure, SessionId, Time, Value};
+use upwell_protocol::{BlobId, Failure, SessionId, Time, Value};
 
-use super::channel::End;
 use crate::cluster::HostEvent;
 use crate::context::{Context, Event, Life};
 use crate::oracle::{Oracle, Promise};
@@ -20,7 +19,6 @@ pub enum Upload {
 pub struct Delivery {
     pub reply: Reply,
     pub loans: Vec<(BlobId, Bytes)>,
-    pub channel: Option<End>,
 }
 
 /// The client's end.
@@ -52,12 +50,6 @@ impl Pipe {
 
     pub fn flush(&mut self, cx: &mut Context) {
         std::mem::take(&mut self.unwritten).into_iter().for_each(|upload| self.send(upload, cx));
-    }
-
-    /// Has the next write lie in the tray for a while, as may all that follow it.
-    pub fn use_tray(&mut self, cx: &mut Context) {
-        let delay = Duration::from_micros(cx.rng.pick(&[0, 0, 300, 2_000, 8_000]));
-        self.last_upload = self.last_upload.max(cx.now() + delay);
     }
 
     pub fn send(&mut self, upload: Upload, cx: &mut Context) {

@@ -406,7 +406,7 @@ impl Thread {
         let (id, datum) = (caller.session.next_id(), Datum { number: self.token(), inner });
         let (value, digest) = (caller.pack(&datum, Vec::from_iter(inner), large, cx), digest_of(&datum));
         cx.oracle.put(id, self.context.step, self.next - 1, digest, datum);
-        self.propose(Op::Put { id, value, digest, kind }, id, vec![id.result(0)], caller, cx);
+        self.propose(Op::Put { id, value, digest, kind }, id, vec![id.result(0)], caller);
     }
 
     fn yield_item(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {
@@ -446,13 +446,13 @@ impl Thread {
         let creates = handle.into_iter().chain(spec.results()).chain(spec.stream().map(|_| spec.id.link(0))).collect();
         let (id, digest, site) = (spec.id, origin.digest, origin.site(&spec));
         cx.oracle.submitted(spec.clone(), origin);
-        self.propose(Op::Submit { spec: spec.into(), digest, site }, id, creates, caller, cx);
+        self.propose(Op::Submit { spec: spec.into(), digest, site }, id, creates, caller);
     }
 
-    fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {
+    fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller) {
         let (first_slot, blobs, session) = (self.memory.slots.len(), caller.take_blobs(), &mut caller.session);
         self.memory.slots.extend(creates.into_iter().map(Some));
-        let proposal = session.propose(cx.now(), self.context, Purpose::Shown, op, blobs);
+        let proposal = session.propose(self.context, Purpose::Shown, op, blobs);
         let Some(made) = proposal.known() else {
             self.awaited = Some(Awaited::Identity { proposal, proposed, first_slot });
             return;

@@ -4,7 +4,6 @@
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 
-use upwell_protocol::exclusive::{HANDOVER_CALLS, WINDOW_CALLS};
 use upwell_protocol::session::{Op, Reply, Request};
 use upwell_protocol::{CallerId, Map, ObjectId, TaskId};
 
@@ -24,59 +23,24 @@ pub struct Wiretap {
     pub ever_mirrored: u64,
     /// How often its shard had lost its tail when the session began.
     tails_lost: usize,
-    /// By task, since a channel was last offered to it. A task that has ended its exclusive session has no entry.
-    direct_calls: Map<TaskId, Vec<(u64, TaskId)>>,
 }
 
 impl Wiretap {
     pub fn new(id: CallerId, cx: &Context) -> Self {
         let (last_number, unsaved, waits, confirmed, mirrored_through, ever_mirrored) = Default::default();
         let tails_lost = cx.oracle.power_cuts.tails_lost_by(id.shard);
-        Wiretap {
-            id,
-            last_number,
-            unsaved,
-            waits,
-            confirmed,
-            mirrored_through,
-            ever_mirrored,
-            tails_lost,
-            direct_calls: Map::default(),
-        }
+        Wiretap { id, last_number, unsaved, waits, confirmed, mirrored_through, ever_mirrored, tails_lost }
     }
 
-    pub fn note_request(&mut self, request: &Request, cx: &mut Context) {
+    pub fn note_request(&mut self, request: &Request) {
         if request.number <= self.last_number {
             return;
         }
         self.last_number = request.number;
-        self.check_speculation(request, cx);
         if request.op.is_logged() {
             self.unsaved.push_back(request.clone());
         } else if matches!(request.op, Op::Wait { .. }) {
             self.waits.insert(request.number, request.clone());
-        }
-    }
-
-    /// A task that calls directly has been shown the reply to its last call, which the rule of speculation must allow.
-    /// Few crashes come just when a breach of that would show.
-    fn check_speculation(&mut self, Request { number, within, op, .. }: &Request, cx: &mut Context) {
-        let Some(task) = within else { return };
-        match (op, self.direct_calls.get_mut(task)) {
-            (Op::Direct { spec, .. }, Some(calls)) => {
-                let unsaved = calls.iter().rev().take_while(|(call, _)| *call > self.mirrored_through).count();
-                let unsaved = unsaved + if unsaved == calls.len() { HANDOVER_CALLS - 1 } else { 0 };
-                if unsaved >= WINDOW_CALLS {
-                    cx.oracle.flag(Promise::OneValue, format!("{task:?} has read {unsaved} calls ahead of the log"));
-                }
-                calls.push((*number, spec.id));
-            }
-            (Op::Direct { .. }, None) => {
-                cx.oracle.flag(Promise::OneValue, format!("{task:?} calls directly outside an exclusive session"));
-            }
-            (Op::Get(objects), Some(calls)) if calls.last().is_some_and(|(_, call)| objects[0].task == *call) => {}
-            (Op::Get(_) | Op::Wait { .. } | Op::Finish(_), Some(_)) => _ = self.direct_calls.remove(task),
-            _ => {}
         }
     }
 
@@ -86,7 +50,6 @@ impl Wiretap {
             Reply::Saved(number) => self.saved(number, cx),
             // A request that was answered from a history has made nothing.
             Reply::Identity { number, id, .. } => self.unsaved.retain(|it| it.number != number || makes(it, id)),
-            Reply::OfferChannel { task, .. } => _ = self.direct_calls.insert(task, Vec::new()),
             Reply::Ready { number, ref indices } => {
                 let wait = self.waits.remove(&number);
                 if !wait.as_ref().map_or(indices.is_empty(), |wait| answers(indices, wait)) {

@@ -2,7 +2,7 @@
 
 use upwell_protocol::session::{Op, Reply};
 use upwell_protocol::{SessionId, TaskId, Time};
-use upwell_session::{ChannelId, Order, Role, Signal};
+use upwell_session::{Order, Role};
 
 use super::caller::Caller;
 use super::pipe::{Delivery, Pipe, Upload};
@@ -52,16 +52,6 @@ impl Worker {
         if let Some(mut pipe) = self.pipe.take().or(self.work.take().and_then(|work| work.caller.pipe)) {
             pipe.send(Upload::End { for_good }, cx);
         }
-    }
-
-    pub fn hear_signal(&mut self, channel: ChannelId, signal: Signal, cx: &mut Context) {
-        let Some(work) = &mut self.work else { return };
-        // A call is over too soon for the nemesis to hit many at the moments that matter.
-        if cx.library.crashes_on_channels && cx.rng.percent(2) {
-            return self.crash(cx);
-        }
-        work.caller.hear_signal(channel, signal);
-        self.advance(cx);
     }
 
     pub fn hear(&mut self, delivery: Delivery, cx: &mut Context) {

@@ -5,7 +5,6 @@ use upwell_node::{Input, Output, Replay};
 use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Time, Variables, Volume};
 
 use super::network::Packet;
-use upwell_session::{ChannelId, Signal};
 
 use crate::client::{Delivery, Upload};
 use crate::context::{Context, DriverId};
@@ -29,8 +28,6 @@ pub enum HostEvent {
     WorkerUp(Variables),
     FromClient(SessionId, Upload),
     ToWorker(SessionId, Delivery),
-    /// To a worker, by a direct channel.
-    Signal(SessionId, ChannelId, Signal),
     Computed(SessionId, TaskId),
     /// A worker's session has something that is due.
     Alarm(SessionId),

@@ -6,14 +6,13 @@ use bytes::Bytes;
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{BlobId, DiskOp, Duration, Peer, SessionId, Status, Time};
-use upwell_session::{ChannelId, Signal};
 
 use super::blobs::Blobs;
 use super::disk::{Disk, written_bytes};
 use super::events::{HostEvent, tell_input, tell_output};
 use super::network::{Cargo, Packet, address_of, host_at};
 use super::writer::Writer;
-use crate::client::{Delivery, DriverEvent, End, Pipe, Upload, Worker};
+use crate::client::{Delivery, DriverEvent, Pipe, Upload, Worker};
 use crate::context::{Context, DriverId, Event, Life};
 use crate::oracle::Promise;
 use crate::tripwire::PLANTED;
@@ -34,13 +33,11 @@ enum Client {
 struct Session {
     client: Client,
     last_reply: Time,
-    /// Its end of its latest direct channel.
-    channel: Option<End>,
 }
 
 impl Session {
     fn new(client: Client, last_reply: Time) -> Self {
-        Session { client, last_reply, channel: None }
+        Session { client, last_reply }
     }
 }
 
@@ -193,11 +190,6 @@ impl Process {
                     worker.wake(cx);
                 }
             }
-            HostEvent::Signal(session, channel, signal) => {
-                if let Some(worker) = self.worker(session) {
-                    worker.hear_signal(channel, signal, cx);
-                }
-            }
             HostEvent::Computed(session, step) => {
                 if let Some(worker) = self.worker(session) {
                     worker.computed(step, cx);
@@ -249,33 +241,8 @@ impl Process {
                 self.input(Input::Request { session, request: *request }, cx);
             }
             Upload::End { for_good } => {
-                self.remove(session, cx);
+                self.sessions.remove(&session);
                 self.input(Input::Closed { session, for_good }, cx);
-            }
-        }
-    }
-
-    fn remove(&mut self, id: SessionId, cx: &mut Context) -> Option<Session> {
-        let mut session = self.sessions.remove(&id)?;
-        if let Some(end) = &mut session.channel {
-            end.send(Signal::Closed, cx);
-        }
-        Some(session)
-    }
-
-    /// Now and then a worker is left without its end, as if it had no descriptor to spare.
-    fn join(&mut self, [one, other]: [SessionId; 2], cx: &mut Context) {
-        let channel = ChannelId(cx.new_session().0);
-        for (id, peer) in [(one, other), (other, one)] {
-            let mut end = End::new(channel, self.life, peer);
-            match self.sessions.get_mut(&id) {
-                Some(session) if !cx.rng.percent(2) => session.channel = Some(end),
-                session => {
-                    if let Some(session) = session {
-                        session.channel = None;
-                    }
-                    end.send(Signal::Closed, cx);
-                }
             }
         }
     }
@@ -377,7 +344,8 @@ impl Process {
             Output::Panicked(line) if !line.contains(PLANTED) => cx.oracle.flag(Promise::NoPanic, line),
             Output::Event(_) | Output::Log(_) | Output::Panicked(_) => {}
             Output::Close(id) => {
-                if let Some(Session { client: Client::Driver(driver), mut last_reply, .. }) = self.remove(id, cx) {
+                if let Some(Session { client: Client::Driver(driver), mut last_reply, .. }) = self.sessions.remove(&id)
+                {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));
                 }
             }
@@ -387,7 +355,6 @@ impl Process {
                     worker.die(false, cx);
                 }
             }
-            Output::Channel(workers) => self.join(workers, cx),
             Output::Exit { .. } => return Err(Exit::Drained),
             Output::Disown { coordinator, .. } => return Err(Exit::Disowned(coordinator)),
             Output::Restart { .. } => return Err(Exit::Restart),
@@ -406,8 +373,7 @@ impl Process {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let blobs = reply.values().filter_map(|value| value.blob());
         let loans = blobs.filter_map(|blob| Some((blob.id, self.blobs.read(blob.id, "lend", &mut cx.oracle)?)));
-        let channel = session.channel.clone().filter(|_| matches!(reply, Reply::OfferChannel { .. } | Reply::Listen));
-        let delivery = Delivery { loans: loans.collect(), reply, channel };
+        let delivery = Delivery { loans: loans.collect(), reply };
         let event = match session.client {
             Client::Worker(_) => Event::Host(self.life, HostEvent::ToWorker(id, delivery)),
             Client::Driver(driver) => Event::Driver(driver, DriverEvent::Heard(id, Box::new(delivery))),

@@ -79,8 +79,7 @@ struct Generator {
 }
 
 impl Workload {
-    /// Programs that share an actor and its node, where only a save may come between them, and ordinary rollouts, which
-    /// have direct channels only when they run ahead.
+    /// Programs that share an actor and its node, where only a save may come between them, and ordinary rollouts.
     pub fn add_scenes_for_running_ahead(&mut self, seed: u64, nodes: usize) {
         let mut rng = Rng::new(seed, "neighbours");
         let placement = Placement::Node { node: NodeId(rng.below(nodes) as u32), soft: true };
@@ -128,9 +127,7 @@ impl Workload {
         let mut rng = Rng::new(seed, "groups");
         scripts
             .extend((0..rng.pick(&[0, 0, 0, 1, 3])).map(|_| groups::script(&mut rng, &mut generator.library, nodes)));
-        // Only an actor that may be restarted is given a direct channel.
         if workers_crash {
-            generator.library.crashes_on_channels = generator.rng.percent(50);
             scripts.extend((0..generator.rng.within(0..=2)).map(|_| generator.busy_simulator()));
         }
         if rng.percent(25) {

@@ -138,8 +138,6 @@ pub struct Library {
     functions: Vec<Function>,
     /// For every task and actor, but those that crash on purpose.
     pub max_retries: u32,
-    /// Workers die now and then as something reaches them by a direct channel.
-    pub crashes_on_channels: bool,
     /// How often a worker takes a savepoint as a step begins to compute, or an image of an actor that has no pickle.
     pub capture_percent: usize,
     /// A worker may find that it cannot restore those, or any checkpoint that has the history behind it.

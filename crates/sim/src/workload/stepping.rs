@@ -1,4 +1,4 @@
-//! Declared rollouts that step a declared simulator quickly, amid all that can get in the way of a direct channel.
+//! Declared rollouts that step a declared simulator quickly, amid other callers, kills and cancellations.
 
 use upwell_protocol::{Duration, Placement};
 
@@ -7,7 +7,6 @@ use super::scenes::Scene;
 use super::{Checkpoints, Function, FunctionId, Instruction, Library};
 use crate::rng::Rng;
 
-/// Enough for a direct channel, and fewer than the speculation window holds.
 pub const FEW_STEPS: usize = 24;
 
 /// A rollout has a simulator to itself, but for one call of the driver's after a pause. The star is the step.
@@ -22,7 +21,7 @@ pub fn interrupted_once(library: &mut Library, placement: Placement, pause: Dura
     Scene { script: library.add(Function::of(body)), star }
 }
 
-/// A rollout makes fewer calls than the speculation window holds, of which the last takes `last_step`. After a pause the driver
+/// A rollout makes a few calls, of which the last takes `last_step`. After a pause the driver
 /// kills the simulator, which has no checkpoints and takes `start` to construct. The star is the quick step.
 pub fn killed_late(
     library: &mut Library,
@@ -83,7 +82,7 @@ pub fn cancelled_step(library: &mut Library, placement: Placement) -> Scene {
     Scene { script: library.add(Function::of(body)), star }
 }
 
-/// A rollout makes fewer calls than the speculation window holds, and the one in the middle takes `slow_step`. After a pause the
+/// A rollout makes a few calls, and the one in the middle takes `slow_step`. After a pause the
 /// driver calls the simulator and restarts it, and leaves once it has those replies.
 /// The star is the rollout's quick step.
 pub fn restarted_late(library: &mut Library, placement: Placement, slow_step: Duration, pause: Duration) -> Scene {

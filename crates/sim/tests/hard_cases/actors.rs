@@ -31,12 +31,12 @@ fn kill_a_shared_simulator(write: impl Fn(&mut Library) -> Scene + Copy) {
 }
 
 #[test]
-fn replies_that_a_declared_rollout_saw_unsaved_are_the_same_after_a_crash_though_others_call_too() {
+fn replies_that_a_declared_rollout_saw_are_the_same_after_a_crash_though_others_call_too() {
     kill_a_shared_simulator(|library| scenes::shared_simulator(library, Function::default(), GO_AWAY));
 }
 
 #[test]
-fn a_rollout_on_a_direct_channel_that_is_cut_off_gets_no_further_than_the_speculation_window() {
+fn a_rollout_that_is_cut_off_sees_no_reply_that_could_change() {
     for cut_at in (20..60).step_by(7) {
         stage(
             |library| stepping::interrupted_once(library, GO_AWAY, PAUSE / 10),
@@ -58,12 +58,12 @@ fn a_rollout_that_reads_children_between_its_steps_sees_the_same_replies_after_a
 }
 
 #[test]
-fn a_rerun_that_asks_for_room_where_the_first_run_did_not_keeps_its_exclusive_session() {
+fn a_rerun_that_asks_for_room_where_the_first_run_did_not_sees_the_same_replies() {
     kill_a_shared_simulator(|library| scenes::paced_rollout(library, GO_AWAY));
 }
 
 #[test]
-fn a_recovering_session_outlasts_an_actor_that_is_slow_to_come_back() {
+fn replies_stand_although_their_actor_is_slow_to_come_back() {
     kill_a_shared_simulator(|library| {
         let slow_start =
             Function { checkpoints: Checkpoints::Never, ..Function::of([Compute(Duration::from_secs(35))]) };
@@ -72,7 +72,7 @@ fn a_recovering_session_outlasts_an_actor_that_is_slow_to_come_back() {
 }
 
 #[test]
-fn a_kill_waits_for_a_recovering_session_however_slow_the_actor_is_to_come_back() {
+fn a_kill_changes_no_reply_that_was_read_however_slow_the_actor_is_to_come_back() {
     let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, 6 * PAUSE, Duration::ZERO, PAUSE);
     stage(write, |sim, step| {
         sim.run_for(2 * PAUSE)?;
@@ -80,23 +80,20 @@ fn a_kill_waits_for_a_recovering_session_however_slow_the_actor_is_to_come_back(
         sim.strike(destroy(AWAY));
         sim.run_for(PATIENCE)?;
         finish_work(sim)?;
-        assert_eq!(sim.oracle().failures_shown(), []);
+        assert!(sim.oracle().failures_shown().iter().all(|failure| matches!(failure, Failure::ActorDied { .. })));
         Ok(())
     });
 }
 
 #[test]
-fn a_kill_ends_an_actor_that_hangs_while_its_session_recovers() {
+fn a_kill_ends_an_actor_that_hangs_after_a_crash() {
     let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, Duration::ZERO, 100 * PATIENCE, PAUSE);
     stage(write, |sim, step| {
         run_until_started(sim, step, stepping::FEW_STEPS - 2)?;
         sim.strike(destroy(AWAY));
         sim.run_for(3 * PAUSE)?;
-        assert_eq!(sim.oracle().failures_shown(), [], "the kill did not wait");
-        sim.run_for(PATIENCE / 2)?;
-        finish_work(sim)?;
-        assert!(matches!(sim.oracle().failures_shown(), [Failure::ActorDied { .. }]));
-        Ok(())
+        assert!(matches!(sim.oracle().failures_shown(), [Failure::ActorDied { .. }]), "the kill waited");
+        finish_work(sim)
     });
 }
 
@@ -119,7 +116,7 @@ fn a_reply_stands_although_the_call_before_it_is_cancelled_just_before_a_crash_o
 }
 
 #[test]
-fn a_call_that_is_running_on_a_direct_channel_can_be_cancelled() {
+fn a_rollouts_call_that_is_running_can_be_cancelled() {
     stage(
         |library| stepping::cancelled_step(library, GO_AWAY),
         |sim, call| {
@@ -132,16 +129,13 @@ fn a_call_that_is_running_on_a_direct_channel_can_be_cancelled() {
 }
 
 #[test]
-fn a_recovering_session_outlasts_a_restart_that_has_given_up_waiting_for_it() {
+fn replies_stand_although_another_caller_and_a_restart_overtake_a_slow_rerun() {
     let write = |library: &mut Library| stepping::restarted_late(library, GO_AWAY, 2 * PATIENCE, PAUSE);
     stage(write, |sim, step| {
         run_until_started(sim, step, stepping::FEW_STEPS / 2 - 2)?;
         sim.strike(destroy(AWAY));
         assert!(sim.run_until(5 * PATIENCE, |sim| sim.living_drivers().is_empty())?);
-        let steps = sim.oracle().starts_of(step).len();
-        finish_work(sim)?;
-        assert_eq!(sim.oracle().starts_of(step).len(), steps, "the driver's call got in before the rollout's");
-        Ok(())
+        finish_work(sim)
     });
 }
 

@@ -1,6 +1,6 @@
 //! A result is made on a node that can no longer save it, and a kill or a cancellation comes before it is made again.
 
-use upwell_protocol::{Duration, NodeId, Placement};
+use upwell_protocol::{Duration, Failure, NodeId, Placement};
 use upwell_sim::workload::overtaking::{PLOTS, overtaken};
 use upwell_sim::workload::scenes::Scene;
 use upwell_sim::workload::{Function, Instruction, Instruction::*, Library};
@@ -38,7 +38,7 @@ fn no_kill_or_cancellation_replaces_a_result_that_a_lost_run_has_read() {
 }
 
 #[test]
-fn a_kill_gives_up_as_lost_a_call_that_may_have_been_answered_and_now_cannot_be() {
+fn a_kill_neither_waits_for_a_call_that_cannot_be_answered_nor_has_it_lost() {
     let write = |library: &mut Library| {
         let mut declare = |body: Vec<Instruction>| {
             library.add(Function { declared: true, may_be_cancelled: true, ..Function::of(body) })
@@ -60,9 +60,8 @@ fn a_kill_gives_up_as_lost_a_call_that_may_have_been_answered_and_now_cannot_be(
         run_until_started(sim, call, 1)?;
         sim.run_for(PAUSE / 4)?;
         sim.strike(destroy(AWAY));
-        assert!(!sim.run_until(3 * PAUSE, |sim| sim.living_drivers().is_empty())?, "the kill did not wait");
-        assert!(sim.run_until(PATIENCE, |sim| sim.living_drivers().is_empty())?, "the kill never went ahead");
-        assert_eq!(sim.trace().story().matches("so they raise ObjectLostError").count(), 1);
+        assert!(sim.run_until(3 * PAUSE, |sim| sim.living_drivers().is_empty())?, "the kill waited");
+        assert!(!sim.oracle().failures_shown().contains(&Failure::Lost));
         Ok(())
     });
 }

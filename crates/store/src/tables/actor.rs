@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorOptions, Failure, GroupId, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
-
-use super::exclusive::Exclusivity;
-use super::record::Errand;
+use upwell_protocol::{ActorOptions, Failure, GroupId, Kind, Lsn, ObjectId, ShardId, Spec, Value};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Actor {
@@ -25,11 +22,6 @@ pub struct Actor {
     due: BTreeMap<ShardId, Turn>,
     /// Calls that overtook an earlier one, because the route to the actor changed.
     early: BTreeMap<(ShardId, Turn), Call>,
-    pub(super) exclusivity: Exclusivity,
-    /// The steps before this one may have been answered, to declared code, in a part of the log that was lost.
-    pub(super) unsure_before: u64,
-    /// The kills and cancellations that wait for those steps, or for a session that shuts others out.
-    pub(super) held: Vec<Errand>,
     /// Its state rests on this record, besides those that order its calls.
     #[serde(skip)]
     pub(super) upset_at: Lsn,
@@ -49,8 +41,6 @@ pub(super) struct Turn {
 pub(super) struct Call {
     pub spec: Arc<Spec>,
     pub turn: Turn,
-    /// The job that made it.
-    pub caller: TaskId,
 }
 
 impl Actor {
@@ -64,9 +54,6 @@ impl Actor {
             restarts: 0,
             due: BTreeMap::new(),
             early: BTreeMap::new(),
-            exclusivity: Exclusivity::default(),
-            unsure_before: 0,
-            held: Vec::new(),
             upset_at: Lsn(0),
             trail: Vec::new(),
         }
@@ -97,8 +84,8 @@ impl Actor {
             return;
         }
         let mut next = Some(call);
-        while let Some(Call { spec, caller, .. }) = next {
-            self.exclusivity.admit(caller, spec).for_each(&mut log);
+        while let Some(Call { spec, .. }) = next {
+            log(spec);
             due.number += 1;
             next = self.early.remove(&(from, *due));
         }
@@ -106,14 +93,13 @@ impl Actor {
 
     /// The calls that are here and not in its log.
     pub(super) fn unlogged(&self) -> impl Iterator<Item = &Arc<Spec>> {
-        self.early.values().map(|call| &call.spec).chain(self.exclusivity.waiting())
+        self.early.values().map(|call| &call.spec)
     }
 
     /// Returns the calls that were not in its log.
     pub(super) fn bury(&mut self, death: Failure) -> impl Iterator<Item = Arc<Spec>> {
         (self.death, self.checkpoint, self.constructor) = (Some(death), None, None);
-        let early = std::mem::take(&mut self.early).into_values().map(|call| call.spec);
-        self.exclusivity.end().into_iter().chain(early)
+        std::mem::take(&mut self.early).into_values().map(|call| call.spec)
     }
 
     pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use upwell_protocol::{Cancel, Extras, Failure, Kind, Spec, TaskId};
 
 use super::delivery::Delivery;
-use super::job::{Answer, Job, Progress, StepId};
+use super::job::{Answer, Job, Progress, Step, StepId};
 use super::objects::{Marks, Waiter};
 use super::record::{Errand, Letter};
-use super::{Effect, chains, errands, exclusive, progress, streams};
+use super::{Effect, Tables, chains, errands, progress, streams};
 
 /// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
 pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
@@ -38,22 +38,13 @@ pub(super) fn chase(d: &mut Delivery, task: TaskId) {
 
 /// `job` is the task itself, or the actor that was called.
 pub(super) fn arrive(d: &mut Delivery, job: TaskId, cancel: Cancel) {
-    let actor = d.tables.jobs.actor_mut(job.actor());
-    if let Some(call) = actor.and_then(|actor| actor.exclusivity.withdraw(cancel.task)) {
-        d.fail(&call, &Failure::Cancelled { function: call.label.clone() });
-        return d.tables.objects.release_all(call.holds());
-    }
-    let Some(step) = find(d, job, cancel) else { return };
-    match d.tables.jobs.actor(job.actor()) {
-        Some(actor) if actor.exclusivity.is_unsure_of(step.index) || step.index < actor.unsure_before => {
-            exclusive::hold(d, job.actor(), Errand::Cancel(cancel))
-        }
-        _ => mark(d, step, cancel),
+    if let Some(step) = find(d, job, cancel) {
+        mark(d, step, cancel);
     }
 }
 
 /// The job's step that is meant, if it is open and is no constructor.
-pub(super) fn find(d: &Delivery, job: TaskId, cancel: Cancel) -> Option<StepId> {
+fn find(d: &Delivery, job: TaskId, cancel: Cancel) -> Option<StepId> {
     let here = d.tables.job(job).filter(|here| here.actor.is_none() || job != cancel.task)?;
     let mut steps = here.indices().rev().filter_map(|index| Some((index, here.step(index)?)));
     let (index, step) = steps.find(|(_, step)| step.spec.id == cancel.task)?;
@@ -89,6 +80,15 @@ pub(super) fn marked_steps(job: &Job) -> impl Iterator<Item = StepId> {
     indices.map(|index| StepId { job: job.spec().id, index: *index })
 }
 
+/// The log may have lost its end, and with it the results that declared tasks have read of their children.
+pub(super) fn mark_unsure_parents(tables: &mut Tables) {
+    for (_, job) in tables.jobs.open_mut() {
+        if job.spec().is_declared_task() && job.step(0).is_some_and(Step::has_submitted) {
+            job.annex.get_or_insert_default().has_unsure_children = true;
+        }
+    }
+}
+
 /// Fails an open step without running it, or any further.
 pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
     spread(d, id);
@@ -103,12 +103,11 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
         let savepoint = annex.savepoints.remove(&id.index);
         d.tables.objects.release_all(savepoint.iter().flat_map(|savepoint| savepoint.state.holds()));
     }
-    exclusive::upset(job, d.lsn);
+    job.upset(d.lsn);
     let step = job.step_mut(id.index);
     step.progress = Progress::Skipped;
     let spec = step.spec.clone();
     d.fail(&spec, &failure);
-    exclusive::note_answer(d, id.job);
 }
 
 /// Fails a call that is still in its lane, if this is one. What is left of it goes on without its arguments, since

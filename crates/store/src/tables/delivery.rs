@@ -114,7 +114,6 @@ impl Delivery<'_> {
                 self.effects.extend(is_ready.then_some(Effect::Ready(id)));
                 if is_actor {
                     tables.forwards.remove(&id.actor());
-                    self.effects.extend(tables.has_held(id.actor()).then_some(Effect::Held(id.actor())));
                     self.send(id.owner(), Letter::Hosting(id.actor()));
                     loss::bury_if_cut_off(self, id);
                 } else if id.owner() == tables.shard {
@@ -233,7 +232,7 @@ impl Delivery<'_> {
         {
             let holds: Vec<_> = call.holds().collect();
             let turn = self.tables.objects.take_turn(actor);
-            errands::send(self, actor, Errand::Call(Call { spec: call.spec, turn, caller }));
+            errands::send(self, actor, Errand::Call(Call { spec: call.spec, turn }));
             self.tables.objects.release_all(holds);
         }
     }

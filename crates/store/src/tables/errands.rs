@@ -4,23 +4,13 @@ use upwell_protocol::{ActorId, Failure, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::record::{Errand, Kill, Letter};
-use super::{Effect, cancel, crashes, exclusive, groups};
+use super::{Effect, cancel, crashes, groups};
 
 pub(super) fn send(d: &mut Delivery, actor: ActorId, errand: Errand) {
     d.send(d.tables.host(actor), Letter::ToActor { actor, errand });
 }
 
-/// A kill waits while the actor serves one task alone, or has yet to repeat a reply that may have been shown.
 pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
-    match errand {
-        Errand::Kill { .. } | Errand::Orphan if d.tables.job(actor.task).is_some_and(exclusive::must_hold_kills) => {
-            exclusive::hold(d, actor, errand)
-        }
-        _ => run_at_once(d, actor, errand),
-    }
-}
-
-pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
     // An ID that came from outside may name a task as if it were an actor.
     let Some(job) = d.tables.jobs.get_mut(&actor.task).filter(|job| job.actor.is_some()) else {
         let next = d.tables.next_hop(actor);
@@ -31,7 +21,6 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
         return turn_away(d, actor, errand, &death);
     };
     let state = job.actor.as_ref().expect("it is an actor");
-    let has_held = !state.held.is_empty();
     match (errand, state.death.clone()) {
         (Errand::End, _) => {
             let (death, trail) = (state.died("its last handle was dropped"), state.trail.clone());
@@ -52,12 +41,8 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
             d.tables.objects.hold_all(call.spec.holds());
             job.accept(call, d.lsn);
             d.effects.push(Effect::Called(actor.task));
-            if has_held {
-                exclusive::release_held(d, actor);
-            }
         }
         (Errand::Cancel(it), None) => cancel::arrive(d, actor.task, it),
-        (Errand::EndRecovery { task, calls }, None) => exclusive::end_recovery(d, actor, task, calls),
         (Errand::Orphan, None) => {
             let death = state.died("the driver that made it has gone");
             bury(d, actor.task, death, None);
@@ -80,7 +65,7 @@ fn turn_away(d: &mut Delivery, actor: ActorId, errand: Errand, death: &Failure) 
         Errand::Kill { task, .. } => d.answer(task, Value::done()),
         // The actor has ended, and the letter that freed its name may have been lost.
         Errand::Probe { asker, .. } => d.send(asker, Letter::ActorLost(actor)),
-        Errand::Cancel(_) | Errand::EndRecovery { .. } | Errand::Orphan | Errand::End => {}
+        Errand::Cancel(_) | Errand::Orphan | Errand::End => {}
     }
 }
 
@@ -89,7 +74,6 @@ pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<
     let Some(job) = d.tables.jobs.get_mut(&id).filter(|job| !job.is_dead()) else { return };
     let holds: Vec<_> = job.holds().collect();
     let key = job.actor.as_ref().and_then(|actor| actor.options().name.as_ref()).map(|name| name.key.clone());
-    let held = job.actor.as_mut().map(|actor| std::mem::take(&mut actor.held)).unwrap_or_default();
     job.bury(death.clone()).iter().for_each(|call| d.fail(call, &death));
     d.tables.lacking.remove(&id);
     d.tables.objects.release_gradually(holds, d.tables.release_ration());
@@ -100,5 +84,4 @@ pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<
         None if let Some(killer) = killer => d.answer(killer, Value::done()),
         None => {}
     }
-    held.into_iter().for_each(|errand| turn_away(d, id.actor(), errand, &death));
 }

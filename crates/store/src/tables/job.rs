@@ -11,7 +11,6 @@ use upwell_protocol::{ActorId, Demand, Digest, Failure, GroupSpec, Kind, Lsn, Ob
 use super::actor::{Actor, Call};
 use super::annex::Annex;
 use super::background::{Background, Extent};
-use super::exclusive::Partner;
 use super::fallback::Cut;
 use super::record::{MoveReason, Slot};
 use super::savepoints::Prefix;
@@ -28,7 +27,6 @@ pub struct Job {
     pub actor: Option<Box<Actor>>,
     /// For each actor that this job was calling when it moved: the end of its last call, which new calls wait for.
     pub(super) barriers: BTreeMap<ActorId, ObjectId>,
-    pub(super) partner: Option<Partner>,
     /// How many jobs lie between this one and a driver.
     pub depth: u16,
     pub moves: u8,
@@ -129,7 +127,6 @@ impl Job {
             cut: 0,
             actor,
             barriers,
-            partner: None,
             depth,
             moves: 0,
             hops: 0,
@@ -203,6 +200,11 @@ impl Job {
         self.actor.as_ref().map_or(step.rests_on, |actor| actor.upset_at.max(step.rests_on))
     }
 
+    /// In this record a step has ended in a way that a re-run might not repeat.
+    pub(super) fn upset(&mut self, lsn: Lsn) {
+        self.actor.iter_mut().for_each(|actor| actor.upset_at = lsn);
+    }
+
     /// Whether this is an actor whose constructor has returned.
     pub fn has_state(&self) -> bool {
         self.step(0).is_none_or(|constructor| constructor.progress != Progress::Open)
@@ -227,12 +229,6 @@ impl Job {
         self.crashes
     }
 
-    /// The open calls whose replies a lost run may have been shown, the last first.
-    pub(super) fn unsure_calls(&self) -> impl Iterator<Item = u64> {
-        let end = self.actor.as_ref().map_or(0, |actor| actor.unsure_before);
-        (self.cut.max(1)..end.min(self.indices().end)).rev().filter(|index| self.is_open(*index))
-    }
-
     pub fn has_unsure_children(&self) -> bool {
         self.annex.as_ref().is_some_and(|annex| annex.has_unsure_children)
     }
@@ -247,7 +243,7 @@ impl Job {
 
     /// Whether this is a task that has done nothing yet.
     pub(super) fn is_untouched_task(&self) -> bool {
-        self.actor.is_none() && self.partner.is_none() && self.annex.is_none() && !self.steps[0].has_run()
+        self.actor.is_none() && self.annex.is_none() && !self.steps[0].has_run()
     }
 
     pub(super) fn specs(&self) -> impl Iterator<Item = &Spec> {
@@ -278,20 +274,6 @@ impl Job {
     pub(super) fn accept(&mut self, call: Call, lsn: Lsn) {
         let actor = self.actor.as_mut().expect("calls go to actors");
         actor.accept(call, |spec| self.steps.push_back(Step::new(spec, lsn)));
-    }
-
-    pub(super) fn append(&mut self, calls: Vec<Arc<Spec>>, lsn: Lsn) {
-        self.steps.extend(calls.into_iter().map(|spec| Step::new(spec, lsn)));
-    }
-
-    /// Whether this task's last call began or went on with an exclusive session.
-    pub fn is_in_session_with(&self, actor: ActorId) -> bool {
-        self.partner.is_some_and(|partner| partner.actor == actor && !partner.is_recovering())
-    }
-
-    /// Whether an actor is keeping other callers waiting for this task.
-    pub fn is_recovering_session(&self) -> bool {
-        self.partner.is_some_and(Partner::is_recovering)
     }
 
     /// Replaces the steps before `index`, and that much of the background, with `state`.
@@ -387,7 +369,6 @@ impl Job {
 
     pub(super) fn moved(&mut self, from: ShardId, reason: MoveReason) {
         self.hops += 1;
-        self.partner.take_if(|partner| !partner.is_recovering());
         (self.moves, self.last_move) = match reason {
             MoveReason::Rescue => (0, None),
             _ => (self.moves.saturating_add(1), Some(reason)),

@@ -92,10 +92,6 @@ impl Jobs {
         self.get(&id.task)?.actor.as_deref()
     }
 
-    pub fn actor_mut(&mut self, id: ActorId) -> Option<&mut Actor> {
-        self.get_mut(&id.task)?.actor.as_deref_mut()
-    }
-
     pub fn insert(&mut self, id: TaskId, job: Job) {
         let is_crowded = self.max_open.is_some_and(|max_open| self.open.len() >= max_open);
         let is_shelved = self.find(id).is_some();

@@ -19,7 +19,6 @@ mod delivery;
 mod dependencies;
 mod errands;
 pub mod estates;
-mod exclusive;
 mod fallback;
 mod groups;
 mod invariants;
@@ -51,7 +50,6 @@ pub use actor::Actor;
 pub use annex::Annex;
 pub use background::{Background, Extent};
 pub use crashes::{Crash, During};
-pub use exclusive::Queue;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};
 pub use job::{Act, Answer, Event, Job, Progress, Step, StepId};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
@@ -115,8 +113,6 @@ pub enum Effect {
     /// The actor is about to be stopped because its last handle has gone, and it asked to be told first.
     Dismissed(TaskId),
     Cancelled(StepId),
-    /// A kill or a cancellation is waiting for the actor's exclusive session to end.
-    Held(ActorId),
     /// This many letters have now been written to that shard.
     Posted(ShardId, u64),
     /// The same, but nobody is waiting for the last of them.
@@ -315,31 +311,6 @@ impl Tables {
         let mut ready: Vec<_> = members.map(|(id, _)| *id).filter(|id| !self.lacking.contains_key(id)).collect();
         ready.sort_unstable();
         ready
-    }
-
-    /// The one task from which this actor's latest calls have all come, and the record of the first.
-    pub fn speculator(&self, actor: ActorId) -> Option<(TaskId, Lsn)> {
-        self.jobs.actor(actor)?.exclusivity.speculator()
-    }
-
-    /// `None` unless the actor is here, and has a direct channel.
-    pub fn channel_queue(&self, actor: ActorId) -> Option<Queue> {
-        exclusive::queue(self.jobs.actor(actor)?)
-    }
-
-    /// Whether a kill or a cancellation is waiting for the actor's exclusive session to end.
-    pub fn has_held(&self, actor: ActorId) -> bool {
-        self.jobs.actor(actor).is_some_and(|actor| !actor.held.is_empty())
-    }
-
-    /// The calls that a held kill or cancellation is waiting for, once no recovery is. The last comes first.
-    pub fn calls_in_the_way(&self, actor: ActorId) -> Vec<StepId> {
-        let indices = self.job(actor.task).map(exclusive::calls_in_the_way).unwrap_or_default();
-        indices.into_iter().map(|index| StepId { job: actor.task, index }).collect()
-    }
-
-    pub fn has_held_kill(&self, actor: ActorId) -> bool {
-        self.jobs.actor(actor).is_some_and(|actor| actor.held.iter().any(|it| !matches!(it, record::Errand::Cancel(_))))
     }
 
     /// This shard's best guess at where the actor is.

@@ -1,6 +1,5 @@
 //! How a job gets on: its steps finish, its log is cut by checkpoints, and it fails or moves to another shard.
 
-use upwell_protocol::exclusive::is_slow;
 use upwell_protocol::session::Finish;
 use upwell_protocol::{Body, Failure, ShardId, TaskId, Value};
 
@@ -11,7 +10,7 @@ use super::loss::Leg;
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{Letter, MoveReason};
 use super::submissions::admit_copied;
-use super::{Tables, cancel, chains, errands, exclusive, fallback, luggage, streams};
+use super::{Tables, cancel, chains, errands, fallback, luggage, streams};
 
 pub(super) fn finish_step(
     d: &mut Delivery,
@@ -26,13 +25,13 @@ pub(super) fn finish_step(
     let is_actor = job.actor.is_some();
     job.crashes = 0;
     let keeps_no_history = job.spec().keeps_no_history();
-    if is_overruled || is_slow(took_us) || (keeps_no_history && id.index == 0) {
-        exclusive::upset(job, d.lsn);
+    if is_overruled || (keeps_no_history && id.index == 0) {
+        job.upset(d.lsn);
     }
     let (program, step) = (job.spec().program_ahead(), job.step(id.index).expect("a running step is in its job"));
-    // What a task has made of an actor's replies is safe from a kill only once it is saved.
-    let is_protected = if is_actor { exclusive::protects(job, step) } else { step.history.is_empty() };
-    let basis = job.basis_of(step).max(linked_at.unwrap_or_default());
+    // A kill or another caller could get in ahead of an actor's reply, and so of what a task has made of one.
+    let is_protected = !is_actor && step.history.is_empty();
+    let basis = step.rests_on.max(linked_at.unwrap_or_default());
     let step = job.step_mut(id.index);
     assert_eq!(step.progress, Progress::Open, "a result is sealed once");
     step.progress = Progress::Finished(digest);
@@ -62,7 +61,7 @@ pub(super) fn finish_step(
     }
     d.tables.objects.release_all(blobs);
     match state {
-        _ if !is_actor => return drop(remove_job(d, id.job)),
+        _ if !is_actor => drop(remove_job(d, id.job)),
         _ if keeps_no_history => {
             let freed = d.tables.jobs.named(id.job).forget(id.index);
             d.tables.objects.release_all(freed);
@@ -79,7 +78,6 @@ pub(super) fn finish_step(
         }
         None => {}
     }
-    exclusive::note_answer(d, id.job);
 }
 
 /// Ends what only some steps have: a stream, and a cancellation. Returns whether the step was cancelled.
@@ -118,7 +116,6 @@ pub(super) fn fail_job(d: &mut Delivery, id: TaskId, failure: Failure) {
 }
 
 fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
-    exclusive::end(d, id);
     let tables = &mut *d.tables;
     let job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
     tables.objects.release_gradually(job.holds(), tables.release_ration());

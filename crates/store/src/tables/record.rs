@@ -194,14 +194,6 @@ pub enum Record {
     Lost(ShardId),
     /// A new primary has taken over, and the log before this may have lost its end.
     Resume,
-    /// The task's re-run has got past all that it could have done unsaved.
-    EndRecovery(TaskId),
-    /// The actor's exclusive session goes on by a direct channel.
-    OpenChannel(ActorId),
-    /// Every call that the actor answered on its channel is in the log, with its results.
-    CloseChannel(ActorId),
-    /// The actor of a recovering session seems to hang, so kills and cancellations wait for it no longer.
-    Hung(ActorId),
     /// Gives up some of the holds that were put off, and gives other shards back those that are owed to them.
     Settle,
     /// One more tick of the retention period has passed.
@@ -356,11 +348,6 @@ pub(super) enum Errand {
     Kill {
         task: TaskId,
         manner: Kill,
-    },
-    /// The exclusive session has recovered once the actor has taken this many of the task's calls.
-    EndRecovery {
-        task: TaskId,
-        calls: u32,
     },
     /// The driver that made the actor has gone, and its program has no work left.
     Orphan,

@@ -12,7 +12,7 @@ use super::names::Asker;
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{By, Errand, Kill, Letter};
 use super::streams::Stream;
-use super::{Effect, Tables, errands, estates, exclusive, names};
+use super::{Effect, Tables, errands, estates, names};
 
 pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
@@ -50,11 +50,9 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             let lacks_nothing = await_values(tables, id, call.spec.needs.iter().copied().chain(barrier));
             let goes_alone = !lacks_nothing && barrier.is_none() && spec.is_concurrent();
             tables.lanes.push(if goes_alone { id } else { caller }, actor, call);
-            exclusive::call(d, caller, actor, &spec, |d| {
-                if lacks_nothing {
-                    d.proceed(id);
-                }
-            });
+            if lacks_nothing {
+                d.proceed(id);
+            }
         }
         &Kind::Kill { actor, restart } => {
             tables.expectations.expect_kill(id, actor);

@@ -9,8 +9,8 @@ use super::job::Answer;
 use super::objects::{Custody, Marks};
 use super::record::{By, Letter, Record};
 use super::{
-    Effect, absences, cancel, crashes, estates, exclusive, fallback, groups, loss, progress, restarts, savepoints,
-    streams, submissions, succession,
+    Effect, absences, cancel, crashes, estates, fallback, groups, loss, progress, restarts, savepoints, streams,
+    submissions, succession,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
@@ -99,7 +99,6 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Forwarded { object, value } => tables.objects.seal(object, value, Marks::default()),
         Record::Acknowledged { by, count } => tables.post.acknowledge(by, count),
         Record::Lost(shard) => {
-            exclusive::end_all(d);
             loss::record(d, shard);
             groups::mourn(d, shard);
             absences::mourn(d, shard);
@@ -108,15 +107,11 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             d.tables.jobs.open_mut().for_each(|(_, job)| job.count_restart());
             restarts::lose_all(d);
             d.tables.chains.takeovers += 1;
-            exclusive::resume(d);
+            cancel::mark_unsure_parents(d.tables);
             groups::lapse(d);
             let marked: BTreeSet<_> = d.tables.jobs.open().flat_map(|(_, job)| cancel::marked_steps(job)).collect();
             d.effects.extend(marked.into_iter().map(Effect::Cancelled));
         }
-        Record::OpenChannel(actor) => exclusive::open_channel(tables, actor),
-        Record::CloseChannel(actor) => exclusive::close_channel(d, actor),
-        Record::Hung(actor) => exclusive::force_held(d, actor),
-        Record::EndRecovery(task) => exclusive::end(d, task),
         Record::Settle => tables.objects.settle(tables.release_ration()),
         Record::Age => {
             tables.leases.age(&mut tables.objects);

@@ -7,7 +7,6 @@ use upwell_protocol::{BlobId, Body, Duration, Failure, Purpose, SessionId, TaskI
 use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, fallbacks};
-use super::exclusive::channel::Channel;
 use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
 use super::vitals::Vitals;
@@ -66,16 +65,11 @@ pub(crate) struct Host {
     /// It is to leave because it is idle and its driver is absent.
     pub is_suspending: bool,
     pub keeps_no_history: bool,
-    /// While it has one, it is sent nothing else.
-    pub channel: Option<Channel>,
-    /// It is offered no direct channel before this.
-    pub rests_until: Time,
     pub vitals: Vitals,
 }
 
 enum Checkpoint {
     None,
-    /// It is ordered as soon as the actor has closed its channel.
     Granted,
     /// Of the state before step `index`.
     Ordered {
@@ -130,8 +124,6 @@ impl Host {
             is_leaving: false,
             is_suspending: false,
             keeps_no_history: false,
-            channel: None,
-            rests_until: now,
             vitals: Vitals::default(),
         }
     }
@@ -192,7 +184,8 @@ impl Host {
         if end_if_replay_is_lost(cx, ledger, id, &values) {
             return None;
         }
-        self.count_as_sent(id);
+        self.next = Some(index + 1);
+        self.in_flight.push_back(id);
         Some((id, values))
     }
 
@@ -201,11 +194,6 @@ impl Host {
         if let Some(next) = self.next.or_else(first).filter(|_| !self.is_leaving) {
             self.read_ahead.advance(cx, ledger, self.job, next);
         }
-    }
-
-    pub fn count_as_sent(&mut self, step: StepId) {
-        self.next = Some(step.index + 1);
-        self.in_flight.push_back(step);
     }
 
     /// The step that the worker is running, unless it is loading or taking a checkpoint.
@@ -223,14 +211,6 @@ impl Host {
     pub fn between_steps(&self) -> Option<StepId> {
         let Checkpoint::Ordered { index } = self.checkpoint else { return None };
         (!self.is_amid_checkpointed_step()).then_some(StepId { job: self.job, index })
-    }
-
-    /// Whether the node has an order for the actor, whose log ends before step `end`.
-    pub fn is_needed(&self, end: u64) -> bool {
-        self.is_leaving
-            || self.is_being_replaced()
-            || self.next != Some(end)
-            || matches!(self.checkpoint, Checkpoint::Granted)
     }
 
     /// Gives the worker the last checkpoint, if there is one. Returns the index of the step that follows it.
@@ -342,7 +322,7 @@ impl Host {
 
     /// Whether all that the worker was sent has finished, and has been checkpointed if it can be.
     pub fn is_packed(&self) -> bool {
-        let is_idle = self.in_flight.is_empty() && self.channel.is_none();
+        let is_idle = self.in_flight.is_empty();
         is_idle && matches!(self.checkpoint, Checkpoint::None) && self.steps_to_cover().is_none()
     }
 

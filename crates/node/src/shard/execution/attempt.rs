@@ -7,7 +7,6 @@ use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
 use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId};
 
 use super::divergence::{Asks, Question};
-use super::exclusive::Holder;
 use super::matcher::Matcher;
 use crate::shard::log::Ledger;
 
@@ -29,7 +28,6 @@ pub(crate) struct Attempt {
     pub outputs: u64,
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
-    pub exclusive: Holder,
     /// How many tasks lie between its driver and this one.
     pub depth: u16,
     /// Its worker was free when it was sent, so all the time that it takes beyond running is overhead.
@@ -75,7 +73,6 @@ impl Attempt {
             is_pending: false,
             outputs: 0,
             followers: VecDeque::new(),
-            exclusive: Holder::default(),
             depth: 0,
             is_timed: false,
             private: Vec::new(),

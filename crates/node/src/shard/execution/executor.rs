@@ -12,8 +12,6 @@ use super::attempt::Attempt;
 use super::blame::{Blame, Testimony};
 use super::checkpoints::{Drafts, Effort, Pacer, fallbacks};
 use super::divergence::Replay;
-use super::exclusive::channel;
-use super::exclusive::recovery::{self, RECOVERY_PATIENCE};
 use super::lateness::{self, Lateness};
 use super::matcher::Matcher;
 use super::pooling::Pooling;
@@ -51,7 +49,7 @@ pub(crate) struct Executor {
     pub lateness: Lateness,
     /// For each worker, the last task that it submitted while it was replaying. Such tasks redo lost work too.
     pub redone: Map<SessionId, TaskId>,
-    /// When to look at a job again, for the sake of an actor's checkpoint or channel, or a task's recovering session.
+    /// When to look at a job again, for the sake of an actor's checkpoint.
     pub alarms: BTreeSet<(Time, TaskId)>,
     /// Large results are always copied, and actors take no more calls unless they cannot move.
     pub is_draining: bool,
@@ -138,8 +136,6 @@ impl Executor {
         while let Some(&(_, job)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {
             self.alarms.pop_first();
             self.pump(cx, ledger, keeper, job);
-            let look_at = self.attempts.get_mut(&job).and_then(|attempt| recovery::watch(cx, ledger, attempt));
-            self.alarms.extend(look_at.map(|at| (at, job)));
         }
         self.backoffs.retain(|_, until| *until > cx.now);
         lateness::report(cx, ledger, self);
@@ -254,7 +250,6 @@ impl Executor {
         let mut attempt = Attempt::new(ledger, StepId { job: id, index: 0 }, session, now);
         attempt.followers = followers;
         if let Some(job) = ledger.tables().job(id) {
-            self.alarms.extend(job.is_recovering_session().then_some((now + RECOVERY_PATIENCE, id)));
             attempt.depth = job.depth;
             self.most_moves = self.most_moves.max(job.moves);
         }
@@ -292,12 +287,6 @@ impl Executor {
         host.record_checkpoint(cx, ledger, keeper, &mut self.checkpoints);
         host.warn_if_far_behind(cx, ledger);
         let session = host.session;
-        if host.channel.is_some() {
-            self.alarms.extend(host.request_checkpoint(cx.now, &mut self.checkpoints).map(|at| (at, actor)));
-        }
-        if channel::tend(cx, ledger, self, actor) {
-            return;
-        }
         while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
             let gpus = if step.index == 0 { self.staffing.local.gpus_of(actor) } else { Vec::new() };
             bundle::prepare_replay(cx, ledger, session, step);
@@ -467,7 +456,6 @@ impl Executor {
         self.staffing.forget(session);
 
         if let Some(actor) = self.hosted_by.remove(&session) {
-            channel::close(cx, ledger, self, actor);
             let mut host = self.hosts.remove(&actor).expect("a hosted actor has a host");
             self.checkpoints.withdraw(actor);
             if let Some(blob) = host.drop_checkpoint() {

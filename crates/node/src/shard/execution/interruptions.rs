@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{ActorId, Duration, Failure, SessionId, TaskId, Time, earliest};
+use upwell_protocol::{Duration, Failure, SessionId, TaskId, Time, earliest};
 use upwell_store::tables::{Job, Record, StepId};
 
 use super::executor::Executor;
-use super::hang::{Finding, HANG_PATIENCE, HangWatch, give_up_calls};
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
 /// How long an actor whose last handle has gone may take to clean up.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A link is brief, so one that runs for this long when it is run again cannot have had a result before.
+const HANG_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Interruptions {
@@ -22,8 +23,6 @@ pub(crate) struct Interruptions {
     retiring: BTreeSet<SessionId>,
     /// Workers whose actors have ended, and when they go if they have not by themselves.
     departing: BTreeMap<SessionId, Time>,
-    /// Actors for which a kill or a cancellation may still be held.
-    suspects: BTreeMap<ActorId, HangWatch>,
     /// When a cancelled task that is being allowed to repeat its result may have run for too long to have had one.
     look_at: Option<Time>,
 }
@@ -49,10 +48,6 @@ impl Whereabouts {
 impl Interruptions {
     pub fn cancel(&mut self, step: StepId) {
         self.cancelled.entry(step).or_default();
-    }
-
-    pub fn suspect(&mut self, now: Time, actor: ActorId) {
-        self.suspects.entry(actor).or_insert_with(|| HangWatch::new(now));
     }
 
     pub fn retire(&mut self, executor: &mut Executor, worker: SessionId) {
@@ -84,18 +79,6 @@ impl Interruptions {
     /// Call this before starting jobs, so that a cancelled step is not run again. Returns a worker that must go.
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) -> Option<SessionId> {
         let mut doomed = None;
-        self.suspects.retain(|actor, watch| {
-            let is_due = doomed.is_none() && ledger.tables().has_held(*actor);
-            match is_due.then(|| watch.look(cx.now, ledger, executor, *actor)).flatten() {
-                Some(Finding::Hung) => ledger.commit(cx, Record::Hung(*actor)),
-                Some(Finding::Stranded) => {
-                    doomed = executor.worker_of(actor.task);
-                    give_up_calls(cx, ledger, *actor);
-                }
-                None => {}
-            }
-            ledger.tables().has_held(*actor)
-        });
         self.look_at = None;
         self.cancelled.retain(|step, told| {
             let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
@@ -144,11 +127,6 @@ impl Interruptions {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.departing
-            .values()
-            .copied()
-            .chain(self.suspects.values().map(|watch| watch.look_at))
-            .chain(self.look_at)
-            .min()
+        self.departing.values().copied().chain(self.look_at).min()
     }
 }

@@ -116,23 +116,6 @@ impl Staffing {
         self.local.unblock(&self.taken[&attempt.step.job], attempt.depth);
     }
 
-    /// Takes a running task's CPU from it, whether it is blocked or not, and returns how much that was.
-    pub fn lend_cpu(&mut self, attempt: &Attempt) -> i64 {
-        let taken = self.taken.get_mut(&attempt.step.job).expect("a running task has started");
-        if attempt.blocked == 0 {
-            self.local.lend(taken, 1);
-        }
-        std::mem::take(&mut taken.resources.cpu)
-    }
-
-    pub fn reclaim_cpu(&mut self, attempt: &Attempt, cpu: i64) {
-        let taken = self.taken.get_mut(&attempt.step.job).expect("a running task has started");
-        taken.resources.cpu += cpu;
-        if attempt.blocked == 0 {
-            self.local.lend(&Shape { resources: Resources { cpu, ..Resources::default() }, ..taken.clone() }, -1);
-        }
-    }
-
     /// Gives up every job that has no worker and could run elsewhere.
     pub fn evict(&mut self, ledger: &Ledger) -> Vec<TaskId> {
         let unstaffed: Vec<_> = self.unstaffed.extract_if(.., |job| !is_pinned(ledger, *job)).collect();

@@ -38,7 +38,7 @@ impl PrivateChildren {
         };
         match op {
             // A top-level argument is replaced by its value, so it gives nobody the ref.
-            Op::Submit { spec, .. } | Op::Direct { spec, .. } => spec.refs.iter().copied().for_each(share),
+            Op::Submit { spec, .. } => spec.refs.iter().copied().for_each(share),
             Op::Get(_) | Op::Wait { .. } | Op::Hold(_) => {}
             op => op.for_each_named(&mut share),
         }

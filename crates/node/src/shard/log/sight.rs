@@ -21,8 +21,6 @@ pub(crate) enum Sight {
     Declared,
     /// The same, for an argument of a step that is about to start.
     DeclaredArgument,
-    /// The same, but the reply to the call in the record at `call` rests on an earlier record.
-    Speculative { call: Lsn, rests_on: Lsn },
     /// At once if the program of this driver made it, and otherwise once it is copied.
     Ahead(CallerId),
 }
@@ -50,7 +48,7 @@ impl Sight {
     }
 
     pub fn is_declared(self) -> bool {
-        matches!(self, Sight::Declared | Sight::DeclaredArgument | Sight::Speculative { .. })
+        matches!(self, Sight::Declared | Sight::DeclaredArgument)
     }
 
     pub fn is_ahead(self) -> bool {
@@ -70,8 +68,7 @@ impl Sight {
             Sight::Ahead(own) if marks.program == Some(own) => Lsn(marks.copied.0.saturating_sub(MAX_LEAD_RECORDS)),
             Sight::Ahead(_) | Sight::Driver | Sight::Undeclared => marks.copied,
             _ if marks.needs_privacy && may_be_cancelled() => marks.copied,
-            Sight::Speculative { call, rests_on } if marks.reproducible == call => rests_on,
-            Sight::Declared | Sight::DeclaredArgument | Sight::Speculative { .. } => marks.reproducible,
+            Sight::Declared | Sight::DeclaredArgument => marks.reproducible,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A job as the schedulers see it: what it needs, and how readily it moves.
 
-use upwell_protocol::{Class, Placement, Resources, Shape, ShardId, TaskId, WhenBusy};
+use upwell_protocol::{Class, Placement, Shape, ShardId, TaskId, WhenBusy};
 use upwell_scheduler::Mobility;
 use upwell_store::tables::Job;
 
@@ -15,8 +15,7 @@ pub(crate) fn shape_of(job: &Job) -> Shape {
         Some(_) if job.has_state() => Class::DisplacedActor,
         Some(_) => Class::Actor,
     };
-    // Whoever would free a core may be waiting for the actor that is kept for the task.
-    let resources = if job.is_recovering_session() { Resources::default() } else { job.demand().resources.clone() };
+    let resources = job.demand().resources.clone();
     let terms = job.demand().terms.clone();
     Shape { class, resources: terms.seat.map(|seat| seat.needs(&resources)).unwrap_or(resources), terms }
 }

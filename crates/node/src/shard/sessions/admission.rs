@@ -23,7 +23,6 @@ pub(super) fn check(
     let early_checkpoint = Invalid::Other("a checkpoint follows the results that it covers");
     match &request.op {
         Op::Submit { spec, .. } => check_is_new(tables, spec),
-        Op::Direct { spec, .. } => check_is_new(tables, spec),
         Op::Put { id, .. } => require(!tables.objects().contains(id.result(0)), Invalid::ReusedId(*id)),
         Op::Finish(finish) if let Some(step) = step.filter(|step| step.progress == Progress::Open) => {
             let is_out_of_turn = |id: StepId| {

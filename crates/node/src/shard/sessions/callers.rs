@@ -30,8 +30,6 @@ pub(crate) struct Caller {
     pub welcomed_at: Lsn,
     /// Requests are served in order, and the first of these waits for its blobs to be copied.
     pub backlog: VecDeque<Request>,
-    /// Its session has ended, for good or not, but its backlog has results that may have been shown by a direct channel.
-    pub closed: Option<bool>,
     /// Since when its backlog has been waiting for room on the disks.
     pub short_since: Option<Time>,
     /// Its driver has been told that a reply waits for that.
@@ -57,7 +55,6 @@ impl Caller {
             next_task_time: None,
             welcomed_at: Lsn(0),
             backlog: VecDeque::new(),
-            closed: None,
             short_since: None,
             has_told_of_wait: false,
             unrepeatable: None,

@@ -147,12 +147,7 @@ fn shortage_for_data(cx: &Context, desk: &Desk, op: &Op, asker: Asker) -> Option
     };
     match op {
         Op::Submit { spec, .. } if !asker.is_replaying => {
-            let may_refuse = match spec.kind {
-                Kind::Task(_) => true,
-                // Its task may be in an exclusive session, which has no gaps.
-                Kind::Call(_) => !asker.is_declared,
-                _ => false,
-            };
+            let may_refuse = matches!(spec.kind, Kind::Task(_) | Kind::Call(_));
             let size_bytes = spec.args.len() as u64;
             let need = if size_bytes > TRIFLE_BYTES { Need::Log } else { Need::Control };
             cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, need).filter(|_| may_refuse)

@@ -197,9 +197,7 @@ impl Reads {
                         }
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
                         if !step.is_some_and(|step| end_if_replay_is_lost(cx, ledger, step, &values)) {
-                            if let [object] = read.objects[..]
-                                && !matches!(read.reader.sight, Sight::Speculative { .. })
-                            {
+                            if let [object] = read.objects[..] {
                                 let following = self.read_ahead.after(ledger, object, read.reader.sight);
                                 let previews = previews_of(ledger, following.into_iter());
                                 if !previews.is_empty() {
@@ -222,7 +220,7 @@ impl Reads {
                 if *until <= cx.now {
                     outcome.give_up();
                     answer_wait(cx, ledger, executor, id, read);
-                    return self.close(cx.now, ledger, executor, id);
+                    return self.close(ledger, executor, id);
                 }
                 timeout_at.replace(*until).into_iter().for_each(|at| _ = self.timeouts.remove(&(at, id)));
                 self.timeouts.insert((*until, id));

@@ -13,7 +13,6 @@ use super::quota::{self, QuotaTimer, Ruling};
 use super::requests::{Desk, is_repeat};
 use crate::Output;
 use crate::context::Context;
-use crate::shard::execution::{Standing, exclusive::channel};
 use crate::shard::log::{Deferred, Mark, ProvisionalBlobs, Waiter, retention};
 use crate::shard::upkeep::price;
 
@@ -123,24 +122,12 @@ impl Reception<'_> {
     }
 
     pub fn serve_backlog(&mut self, cx: &mut Context, session: SessionId) {
-        self.serve_in_order(cx, session);
-        if let Some(for_good) = self.callers.get(session).and_then(|caller| caller.closed) {
-            self.handle_closed(cx, session, for_good);
-        }
-    }
-
-    fn serve_in_order(&mut self, cx: &mut Context, session: SessionId) {
         while let Some(caller) = self.callers.get(session) {
             let Desk { ledger, executor, reads, .. } = &mut self.desk;
             let Some(request) = caller.backlog.front_mut() else { return };
             if caller.driver && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));
                 return self.detach(cx, session, true);
-            }
-            match channel::standing(ledger, executor, session, Some(request)) {
-                Standing::Known => {}
-                Standing::Early => return,
-                Standing::Unfounded => return self.close(cx, session),
             }
             let is_repeat = caller.driver && is_repeat(ledger.tables(), caller.id, request);
             if !is_repeat && let Err(invalid) = admission::check(ledger.tables(), executor, reads, session, request) {
@@ -227,18 +214,7 @@ impl Reception<'_> {
         self.detach(cx, session, false);
     }
 
-    pub fn handle_closed(&mut self, cx: &mut Context, session: SessionId, for_good: bool) {
-        let Some(caller) = self.callers.get(session) else { return };
-        let within = caller.backlog.front().and_then(|request| request.within);
-        match channel::standing(self.desk.ledger, self.desk.executor, session, caller.backlog.front()) {
-            Standing::Early => caller.closed = Some(for_good),
-            // What it was waiting for may have only just come.
-            _ if within.is_some() && caller.closed.replace(for_good).is_none() => self.serve_backlog(cx, session),
-            Standing::Known | Standing::Unfounded => self.detach(cx, session, for_good),
-        }
-    }
-
-    fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {
+    pub fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {
         self.desk.pairing.forget(session);
         let Desk { ledger, executor, interruptions, keeper, reads, .. } = &mut self.desk;
         let Some(caller) = self.callers.remove(session) else { return };

@@ -16,9 +16,8 @@ use super::pairing::Pairing;
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
 use crate::context::Context;
-use crate::shard::execution::exclusive::{self, channel};
 use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, captures, judge_background};
-use crate::shard::log::{AT_ONCE, Deferred, LAZY_FLUSH, Ledger, Mark, Sight, borrow_route, name_route};
+use crate::shard::log::{AT_ONCE, Deferred, Ledger, Mark, Sight, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
 use crate::{Output, Recording};
@@ -89,7 +88,6 @@ impl Desk<'_> {
         };
         let deadline = match &op {
             Op::Submit { spec, .. } if confirm => self.pairing.handle_submission(cx.now, session, spec),
-            Op::Direct { .. } => cx.now + LAZY_FLUSH,
             _ => AT_ONCE,
         };
         let is_pin = matches!(op, Op::Pin(_));
@@ -97,7 +95,6 @@ impl Desk<'_> {
             self.ledger.private.note_request(&op);
             if let Some(attempt) = self.executor.attempt(session, asker.reader.task) {
                 attempt.outputs += u64::from(op.is_output());
-                exclusive::note_request(cx, self.ledger, attempt, &op);
             }
             match (op, refusal) {
                 (Op::Submit { spec, digest, site }, Some(failure)) => {
@@ -136,13 +133,6 @@ impl Desk<'_> {
         let Asker { id, reader, by } = asker;
         match op {
             Op::Submit { spec, digest, site } => self.submit(cx, asker, spec, (digest, site)),
-            Op::Direct { spec, digest, site } => {
-                let (call, callee) = (spec.id, spec.callee());
-                self.submit(cx, asker, spec, (digest, site));
-                if let Some(actor) = callee {
-                    channel::follow(cx.now, self.ledger, self.executor, (id.session, reader.task), actor, call);
-                }
-            }
             Op::Put { id, value, digest, kind } => {
                 let refusal = if let Body::Failure(failure) = &value.body { Some(failure.clone()) } else { None };
                 let program = match self.sight_ahead(asker).unwrap_or(reader.sight) {
@@ -161,20 +151,13 @@ impl Desk<'_> {
             Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
             Op::Consume { task, count } => self.ledger.commit(cx, Record::Consume { by, task, count }),
             Op::Unrepeatable => {}
-            Op::Flush | Op::Saw(_) => {}
+            Op::Flush => {}
 
             Op::Get(objects) => {
                 self.pairing.handle_get(cx.now, id.session, &objects);
                 self.hold_strays(cx, by, &objects);
-                let sight = match self.executor.attempt(id.session, reader.task) {
-                    Some(_) if reader.sight == Sight::Undeclared => Sight::Undeclared,
-                    Some(attempt) => attempt.exclusive.note_read().unwrap_or(reader.sight),
-                    None if reader.sight == Sight::Driver => Sight::Driver,
-                    None => self.executor.sight_of(self.ledger, id.session),
-                };
-                let stepper = reader.task.filter(|_| matches!(sight, Sight::Speculative { .. }));
-                let offered = stepper.and_then(|task| channel::offer(cx, self.ledger, self.executor, id, task));
-                let sight = if reader.sight.is_ahead() { reader.sight } else { offered.unwrap_or(sight) };
+                let is_thread = reader.task.is_none() && reader.sight != Sight::Driver;
+                let sight = if is_thread { self.executor.sight_of(self.ledger, id.session) } else { reader.sight };
                 self.reads.get(cx, self.ledger, self.executor, id, Reader { sight, ..reader }, objects);
             }
             Op::Wait { objects, count, timeout, until_error, fetches } => {
@@ -279,9 +262,6 @@ impl Desk<'_> {
                 let took = Duration::from_micros(took_us.into());
                 self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state, took)
             }
-            Op::ChannelClosed { unfinished } => {
-                channel::handle_closed(cx, self.ledger, self.executor, id.session, unfinished)
-            }
             Op::Disown => {
                 if let Some(host) = self.executor.host_on(id.session) {
                     host.disown(cx, self.ledger)
@@ -361,11 +341,10 @@ impl Desk<'_> {
         let can_always_run = spec.group().is_none()
             && !matches!(spec.demand(), Some(Demand { placement: Placement::Node { soft: false, .. }, .. }));
         self.push_back_if_overloaded(cx, asker, &spec);
-        if callee.is_none() {
-            self.prepare_for(cx, asker, &spec);
-            if self.executor.attempt(asker.id.session, asker.reader.task).is_some_and(|attempt| attempt.replaying) {
-                self.executor.redone.insert(asker.id.session, proposed);
-            }
+        if callee.is_none()
+            && self.executor.attempt(asker.id.session, asker.reader.task).is_some_and(|attempt| attempt.replaying)
+        {
+            self.executor.redone.insert(asker.id.session, proposed);
         }
         if matches!(spec.kind, Kind::Lookup(_)) {
             name_route::review(cx, self.ledger);
@@ -385,14 +364,6 @@ impl Desk<'_> {
             parent.private.push(id);
             self.ledger.private.add(id);
         }
-        if let Some(attempt) = callee.and_then(|_| self.executor.attempt(asker.id.session, asker.reader.task)) {
-            let lsn = self.ledger.appended();
-            if attempt.exclusive.note_call(cx.now, self.ledger.tables(), attempt.step.job, &asked, id, lsn)
-                && !asker.reader.sight.is_ahead()
-            {
-                self.ledger.flush_by(Mark::Mirrored, lsn, AT_ONCE);
-            }
-        }
     }
 
     fn push_back_if_overloaded(&mut self, cx: &mut Context, asker: Asker, spec: &Spec) {
@@ -411,21 +382,6 @@ impl Desk<'_> {
         }
         if self.throttle.hold(cx.now, session) {
             cx.reply(session, Reply::SlowDown { after: 1 });
-        }
-    }
-
-    /// A task that takes the reply to its parent's latest call cannot start until that call is saved, which need not wait
-    /// for the reply. One that takes the actor too is about to take over from its parent, whose channel is in its way.
-    fn prepare_for(&mut self, cx: &mut Context, asker: Asker, child: &Spec) {
-        let attempt = self.executor.attempt(asker.id.session, asker.reader.task);
-        let Some((actor, call_lsn)) = attempt.and_then(|attempt| attempt.exclusive.latest_among(&child.needs)) else {
-            return;
-        };
-        if !child.runs_ahead {
-            self.ledger.flush_by(Mark::Mirrored, call_lsn, AT_ONCE);
-        }
-        if child.refs.contains(&actor.object()) {
-            channel::make_way(cx, self.executor, actor.task);
         }
     }
 

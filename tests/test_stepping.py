@@ -1,16 +1,15 @@
-"""A declared task that steps a declared actor on its own node calls it directly."""
+"""A declared task that steps a declared actor on its own node is shown no reply that a failure could change."""
 
 import functools
 import os
 import signal
-import subprocess
 import threading
 import time
 
 import pytest
 
 import upwell
-from support import CLUSTER_NODES, CPUS, PATIENCE_S, attempt, crash, echo, on_node, script, until
+from support import CLUSTER_NODES, CPUS, PATIENCE_S, attempt, crash, echo, on_node, until
 from upwell import get, put, remote
 from upwell.exceptions import ActorDiedError, TaskCancelledError
 
@@ -63,27 +62,23 @@ def at_step(when, act):
     return lambda index: (act() or {}) if index == when else {}
 
 
-def test_steps_go_on_while_their_node_is_frozen(on_cluster):
+def test_no_reply_is_shown_while_its_node_is_frozen(on_cluster):
     @remote(deterministic=True)
     def step_through_a_freeze(simulator, pid):
         for action in range(6):
             get(simulator.step.remote(action))
-        thaw = threading.Timer(0.5, os.kill, (pid, signal.SIGCONT))
-        thaw.start()
+        is_thawed = threading.Event()
         os.kill(pid, signal.SIGSTOP)
-        for action in range(6):
-            get(simulator.step.remote(action))
-        was_frozen = thaw.is_alive()
-        thaw.cancel()
-        os.kill(pid, signal.SIGCONT)
-        return was_frozen
+        threading.Timer(0.3, lambda: (is_thawed.set(), os.kill(pid, signal.SIGCONT))).start()
+        get(simulator.step.remote(6))
+        return not is_thawed.is_set()
 
     node = on_cluster.nodes()[0]
     simulator = Simulator.options(**on_node(node["id"])).remote()
-    until(lambda: get(step_through_a_freeze.options(**on_node(node["id"])).remote(simulator, node["pid"])))
+    assert not get(step_through_a_freeze.options(**on_node(node["id"])).remote(simulator, node["pid"]))
 
 
-def test_large_replies_refs_errors_and_nested_tasks_come_back_as_by_the_node(on_cluster):
+def test_large_replies_refs_errors_and_nested_tasks_come_back(on_cluster):
     @remote(deterministic=True)
     def mixed(simulator):
         def ask(function):
@@ -102,7 +97,7 @@ def test_large_replies_refs_errors_and_nested_tasks_come_back_as_by_the_node(on_
         get(mixed.remote(Simulator.remote()))
 
 
-def test_a_task_on_a_direct_channel_lends_out_the_cpu_that_its_actor_is_waiting_for(disconnected):
+def test_a_stepping_task_lends_out_the_cpu_that_its_actor_is_waiting_for(disconnected):
     @remote(deterministic=True)
     def nesting(simulator):
         return [get(simulator.apply.remote(lambda: get(echo.remote(1)))) for _ in range(10)]
@@ -206,26 +201,12 @@ def stuck(simulator, folder):
         get(simulator.apply.remote(function))
 
 
-def test_a_call_that_is_cancelled_behind_a_direct_channel_takes_no_effect(on_cluster, tmp_path):
+def test_a_call_that_is_cancelled_behind_a_slow_step_takes_no_effect(on_cluster, tmp_path):
     simulator = Simulator.remote()
     cancel_a_call_that_is_held_up(simulator, stuck.remote(simulator, tmp_path), tmp_path)
 
 
-def test_a_call_that_is_cancelled_behind_a_recovering_session_takes_no_effect(own_cluster, tmp_path):
-    own_cluster.up(CLUSTER_NODES, CPUS // 2)
-    upwell.init(own_cluster.address)
-    victim = own_cluster.other_node()
-
-    def strike():
-        return os.kill(victim["pid"], signal.SIGKILL) if attempt(tmp_path / "struck") == 1 else hold_on(tmp_path)
-
-    there = on_node(victim["id"], soft=True)
-    simulator = Simulator.options(**there).remote()
-    stepping = rollout.options(**there).remote(simulator, tmp_path, at_step(STEPS // 2, strike))
-    cancel_a_call_that_is_held_up(simulator, stepping, tmp_path)
-
-
-def test_a_call_that_is_running_on_a_direct_channel_can_be_cancelled(on_cluster, tmp_path):
+def test_a_call_that_is_running_can_be_cancelled(on_cluster, tmp_path):
     def until_cancelled():
         (tmp_path / "begun").touch()
         until(upwell.get_runtime_context().is_canceled)
@@ -244,7 +225,7 @@ def test_a_call_that_is_running_on_a_direct_channel_can_be_cancelled(on_cluster,
     assert get(impatient.remote(Simulator.remote()), timeout=PATIENCE_S / 2) == 7
 
 
-def test_a_cancellation_that_waits_for_a_recovering_session_takes_effect_after_it(own_cluster, tmp_path):
+def test_a_cancellation_by_a_re_run_takes_effect(own_cluster, tmp_path):
     own_cluster.up(CLUSTER_NODES, CPUS // 2)
     upwell.init(own_cluster.address)
     victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
@@ -294,41 +275,7 @@ def test_a_kill_after_the_node_has_died_fails_no_call_whose_reply_was_shown(own_
         get(simulator.read.remote())
 
 
-def test_an_actor_outlives_its_driver_until_its_exclusive_session_has_recovered(own_cluster, tmp_path):
-    source = """
-        import pathlib, sys, support, upwell
-        from test_exclusive_sessions import Simulator
-        upwell.init(sys.argv[1], namespace="shared")
-        simulator = Simulator.options(name="simulator", **support.on_node(sys.argv[2], True)).remote()
-        upwell.get(simulator.read.remote())
-        pathlib.Path(sys.argv[3], "made").touch()
-        support.until(pathlib.Path(sys.argv[3], "held").exists)
-    """
-    own_cluster.up(CLUSTER_NODES, CPUS // 2)
-    upwell.init(own_cluster.address, namespace="shared")
-    victim = own_cluster.other_node()
-
-    @remote(deterministic=True, **on_node(victim["id"], soft=True))
-    def dying_once(simulator):
-        is_first = attempt(tmp_path / "begun") == 1
-        if not is_first:
-            (tmp_path / "held").touch()
-            time.sleep(7)  # Longer than a gone driver's actors are spared, and shorter than a recovery lasts.
-        replies = [get(simulator.step.remote(action)) for action in range(6)]
-        if is_first:
-            os.kill(victim["pid"], signal.SIGSTOP)
-            threading.Timer(1, os.kill, (victim["pid"], signal.SIGKILL)).start()
-        replies += [get(simulator.step.remote(action)) for action in range(6)]
-        if is_first:
-            time.sleep(PATIENCE_S)
-        return replies
-
-    with subprocess.Popen(script(source, own_cluster.address, victim["id"], tmp_path), cwd=os.path.dirname(__file__)):
-        until((tmp_path / "made").exists)
-        assert get(dying_once.remote(upwell.get_actor("simulator"))) == list(range(1, 13))
-
-
-def test_a_task_can_be_cancelled_while_it_waits_on_its_direct_channel(on_cluster, tmp_path):
+def test_a_task_can_be_cancelled_while_it_waits_for_a_step(on_cluster, tmp_path):
     simulator = Simulator.remote()
     stepping = stuck.remote(simulator, tmp_path)
     until((tmp_path / "held").exists)
