@@ -8,7 +8,7 @@ import time
 import pytest
 
 import upwell
-from support import CPUS, Counter, attempt, echo, is_running, once_exists, until
+from support import CPUS, PATIENCE_S, Counter, attempt, echo, is_running, once_exists, until
 from upwell import cancel, get, remote
 from upwell.exceptions import RayTaskError, TaskCancelledError, WorkerCrashedError
 
@@ -212,3 +212,23 @@ def test_a_declared_parent_takes_its_declared_children_with_it(tmp_path):
     until((tmp_path / "begun").exists)
     cancel(parent)
     until((tmp_path / "stopped").exists)
+
+
+def test_each_cancel_interrupts_a_task_once(tmp_path):
+    @upwell.remote
+    def stubborn():
+        try:
+            (tmp_path / "begun").touch()
+            until(lambda: False)
+        except KeyboardInterrupt:
+            (tmp_path / "caught").touch()
+            until(lambda: False)
+
+    ref = stubborn.remote()
+    until((tmp_path / "begun").exists)
+    upwell.cancel(ref)
+    until((tmp_path / "caught").exists)
+    assert not upwell.wait([ref], timeout=0.2)[0]
+    upwell.cancel(ref)
+    with pytest.raises(TaskCancelledError):
+        upwell.get(ref, timeout=PATIENCE_S / 2)

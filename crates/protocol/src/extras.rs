@@ -51,6 +51,8 @@ pub struct Cancel {
     pub force: bool,
     /// Cancel all that it has submitted too.
     pub recursive: bool,
+    /// Tells one `cancel` from the next, each of which interrupts a task. The same one may arrive several times.
+    pub serial: u64,
 }
 
 impl Extras {

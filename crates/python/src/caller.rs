@@ -28,7 +28,7 @@ impl Caller {
     }
 
     fn cancel(&self, py: Python, object: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
-        let cancel = Cancel { task: self.task_of(object)?, force, recursive };
+        let cancel = Cancel { task: self.task_of(object)?, force, recursive, serial: 0 };
         self.client().cancel(&self.0.get().host(py), cancel).or_raise()
     }
 

@@ -162,11 +162,11 @@ impl Work {
         self.place_of(step).filter(|_| self.actor_step.is_some()).and_then(|place| self.orders.remove(place)).is_some()
     }
 
-    /// Does nothing to a step that is over. Returns whether one that has begun is to be interrupted.
+    /// Does nothing to a step that is over. Returns whether one that has begun is to be interrupted, as a task is each time.
     pub(crate) fn cancel(&mut self, step: TaskId) -> bool {
         let has_begun = self.steps.contains_key(&step);
         let is_new = (has_begun || self.place_of(step).is_some()) && self.cancelled.insert(step);
-        is_new && has_begun
+        has_begun && (is_new || self.steps[&step].is_task)
     }
 
     /// Whether a run that has just been taken is not to begin. A concurrent actor may have to replay part of one.

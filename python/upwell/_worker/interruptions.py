@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import _thread
 import signal
+import sys
 import threading
 import time
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from upwell._process import process
 from upwell._worker.library import ENTERING
@@ -32,7 +33,7 @@ def listen(performer: Performer) -> None:
         nonlocal signals_handled
         signals_handled += 1
         if process.actor is None and performer.is_cancelled():  # By now the thread may have gone on to another task.
-            if not _is_importing(frame):
+            if not _is_importing(frame) and not (frame and frame.f_code is handle_unraisable.__code__):
                 raise KeyboardInterrupt
             _thread.start_new_thread(signal_again, ())  # `threading` takes locks, which this thread may be holding.
 
@@ -55,6 +56,14 @@ def listen(performer: Performer) -> None:
         elif process.actor.overlap:
             process.actor.overlap.cancel(step)
 
+    def handle_unraisable(unraisable: Any) -> None:
+        """Python drops what a finalizer raises."""
+        if unraisable.exc_type is KeyboardInterrupt and process.actor is None and performer.is_cancelled():
+            _thread.start_new_thread(signal_again, ())
+        else:
+            report_unraisable(unraisable)
+
+    report_unraisable, sys.unraisablehook = sys.unraisablehook, handle_unraisable
     signal.signal(_SIGNAL, raise_if_cancelled)
     signal.signal(_NUDGE, lambda *_: None)
     performer.on_cancel(interrupt)

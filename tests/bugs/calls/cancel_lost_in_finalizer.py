@@ -1,4 +1,4 @@
-# Bug C16: open.
+# Bug C16: fixed.
 """A task is cancelled while an object's `__del__` is running, so Python drops the KeyboardInterrupt. No fault. The
 task runs on, and every further `cancel` is ignored. It should stop, at the latest when it is cancelled again."""
 

@@ -331,7 +331,7 @@ impl Thread {
             }
             Instruction::Next(slot) if memory.slots[*slot].is_none() => memory.slots.extend([None, None]),
             &Instruction::Cancel { slot, force, recursive } => {
-                let cancel = Cancel { task: memory.slots[slot]?.task, force, recursive };
+                let cancel = Cancel { task: memory.slots[slot]?.task, force, recursive, serial: 0 };
                 cx.oracle.cancelled(cancel);
                 self.awaited = self.context.settle(caller.session.cancel(cancel)).map(Awaited::Confirmation);
             }

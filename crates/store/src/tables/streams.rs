@@ -79,7 +79,7 @@ pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest 
             so_far.is_broken = true;
             let (count, failure) = (so_far.count, Failure::StreamDiverged { function: spec.label.clone() });
             send(d, &spec, count, Piece::End(Some(failure)));
-            cancel::mark(d, id, Cancel { task: spec.id, force: false, recursive: false });
+            cancel::mark(d, id, Cancel { task: spec.id, force: false, recursive: false, serial: 0 });
         }
     }
 }

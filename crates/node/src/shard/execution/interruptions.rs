@@ -17,8 +17,8 @@ const HANG_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Interruptions {
-    /// Cancelled steps that may still be open, each with the worker that has been told.
-    cancelled: BTreeMap<StepId, Option<SessionId>>,
+    /// Cancelled steps that may still be open, each with the worker that has been told, and of which `cancel`.
+    cancelled: BTreeMap<StepId, Option<(SessionId, u64)>>,
     /// Workers that go once their tasks have finished.
     retiring: BTreeSet<SessionId>,
     /// Workers whose actors have ended, and when they go if they have not by themselves.
@@ -112,7 +112,7 @@ impl Interruptions {
                     }
                 }
                 Whereabouts::Sent(worker) => {
-                    if told.replace(worker) != Some(worker) {
+                    if told.replace((worker, cancel.serial)) != Some((worker, cancel.serial)) {
                         cx.reply(worker, Reply::Cancel(cancel.task));
                     }
                     return true;
