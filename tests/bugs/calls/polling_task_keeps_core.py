@@ -1,4 +1,4 @@
-# Bug C14: open.
+# Bug C14: fixed.
 """As many tasks as cores each poll a subtask with `wait(timeout=0)`, and sleep in between. No fault. Such a wait
 never lends out the core, so the subtasks never start. The tasks should finish, as they do with a timeout of 0.01."""
 

@@ -137,13 +137,32 @@ impl Local {
 
     /// The next job that can start, and what has been taken for it.
     pub fn start(&mut self, now: Time) -> Option<(TaskId, Shape)> {
+        self.start_from(now, 0)
+    }
+
+    /// The same, on the CPU of a task at this depth that is polling. It may be waiting for a deeper job, so such a one
+    /// starts even if the node is overcommitted.
+    pub fn start_on_loan(&mut self, now: Time, lender: &Shape, depth: u16) -> Option<(TaskId, Shape)> {
+        let debt = (-self.load.free.cpu).max(0);
+        self.lend(lender, 1);
+        self.load.free.cpu += debt;
+        let deeper = self.start_from(now, depth.saturating_add(1));
+        self.load.free.cpu -= debt;
+        let started = deeper.or_else(|| self.start(now));
+        self.lend(lender, -1);
+        started
+    }
+
+    fn start_from(&mut self, now: Time, least_depth: u16) -> Option<(TaskId, Shape)> {
         let fits = |(shape, mobility): &(Shape, Mobility)| match shape.class {
             Class::Task if *mobility == Mobility::Guest => shape.resources.cpu <= self.load.free.cpu + GUEST_CPU,
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
             Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
         };
         let has_gpus = |shape: &Shape| self.gpus.has_room_for(shape.terms.seat, shape.gpus());
-        let mut startable = self.queues.iter().filter(|(key, _)| fits(key) && has_gpus(&key.0));
+        let is_deep_enough = |queue: &Queue| queue.depth_at(End::Deepest) >= least_depth;
+        let mut startable =
+            self.queues.iter().filter(|(key, queue)| fits(key) && has_gpus(&key.0) && is_deep_enough(queue));
         self.blocked.poll(now);
         let is_held_back = |key: &(Shape, Mobility), end| {
             key.0.class == Class::Task && self.blocked.holds_back(self.queues[key].depth_at(end))
@@ -156,14 +175,18 @@ impl Local {
         let is_starved = |((shape, _), queue): &(&(Shape, Mobility), &Queue)| {
             now - queue.shallowest_since() >= STARVATION && shape.terms.priority == first.0.terms.priority
         };
-        let starved = (now >= self.next_starved_turn).then(|| startable.find(is_starved)).flatten();
+        let starved = (least_depth == 0 && now >= self.next_starved_turn).then(|| startable.find(is_starved)).flatten();
         let has_given_way = |((shape, mobility), queue): &(&(Shape, Mobility), &Queue)| {
             *mobility == Mobility::Visitor
                 && *shape == first.0
                 && now - queue.shallowest_since() >= self.costs.move_time() / 2
         };
-        let first =
-            self.queues.iter().find(has_given_way).filter(|_| first.1 == Mobility::Free).map_or(first, |(key, _)| key);
+        let first = self
+            .queues
+            .iter()
+            .find(has_given_way)
+            .filter(|_| least_depth == 0 && first.1 == Mobility::Free)
+            .map_or(first, |(key, _)| key);
         let (key, end) = starved.map_or((first, End::Deepest), |(key, _)| (key, End::Shallowest));
         let key = key.clone();
         if end == End::Shallowest {

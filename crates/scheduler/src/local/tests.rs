@@ -252,3 +252,14 @@ fn tasks_that_all_wait_for_each_other_all_start_in_the_end() {
     assert_eq!(started, 1000);
     assert!(now - Time(0) < Duration::from_secs(60), "{now:?}");
 }
+
+#[test]
+fn a_polling_task_lets_its_child_start_on_an_overcommitted_node_but_not_its_like() {
+    let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+    (0..3).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    assert!(local.start(Time(0)).is_some());
+    assert_eq!(local.start_on_loan(Time(0), &shape, 0).unwrap().0, job(1));
+    assert_eq!(local.start_on_loan(Time(0), &shape, 0), None);
+    local.push(Time(0), job(3), shape.clone(), 1, Mobility::Pinned, LEAST_MOVE_TIME);
+    assert_eq!(local.start_on_loan(Time(0), &shape, 0).unwrap().0, job(3));
+}

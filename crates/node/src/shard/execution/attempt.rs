@@ -30,6 +30,8 @@ pub(crate) struct Attempt {
     pub followers: VecDeque<TaskId>,
     /// How many tasks lie between its driver and this one.
     pub depth: u16,
+    /// The last job that was started on its CPU while it polled.
+    pub borrower: Option<TaskId>,
     /// Its worker was free when it was sent, so all the time that it takes beyond running is overhead.
     pub is_timed: bool,
     /// The children that it has made private.
@@ -74,6 +76,7 @@ impl Attempt {
             outputs: 0,
             followers: VecDeque::new(),
             depth: 0,
+            borrower: None,
             is_timed: false,
             private: Vec::new(),
             is_resumed: step.is_some_and(|step| step.is_cut),

@@ -39,6 +39,8 @@ pub(crate) struct Executor {
     pub attempts: Map<TaskId, Attempt>,
     pub hosts: Map<TaskId, Host>,
     hosted_by: Map<SessionId, TaskId>,
+    /// The task that each other worker is running.
+    running: Map<SessionId, TaskId>,
     checkpoints: Pacer,
     pub drafts: Drafts,
     /// The workers that are loading a task's savepoint.
@@ -67,6 +69,7 @@ impl Executor {
             attempts: Map::default(),
             hosts: Map::default(),
             hosted_by: Map::default(),
+            running: Map::default(),
             checkpoints: Pacer::default(),
             drafts: Drafts::default(),
             restoring: Map::default(),
@@ -254,6 +257,7 @@ impl Executor {
             self.most_moves = self.most_moves.max(job.moves);
         }
         self.attempts.insert(id, attempt);
+        self.running.insert(session, id);
     }
 
     /// Queues the rest of a running task's bundle again, since the task has turned out not to be brief.
@@ -345,6 +349,18 @@ impl Executor {
         self.pump(cx, ledger, keeper, actor);
     }
 
+    /// The step that a worker's read holds up. Any thread's holds up its process's task.
+    pub fn waiter(&self, session: SessionId, reader: Option<TaskId>) -> Option<TaskId> {
+        reader.or_else(|| self.running.get(&session).copied())
+    }
+
+    /// A wait of the worker's has run out of time. Its task may well be polling for work that needs its CPU.
+    pub fn handle_vain_wait(&mut self, now: Time, session: SessionId) {
+        if let Some(attempt) = self.running.get(&session).and_then(|task| self.attempts.get_mut(task)) {
+            self.staffing.lend_to_next(now, attempt);
+        }
+    }
+
     /// A task that waits for other work lends out its CPU. An actor keeps it.
     pub fn block(&mut self, session: SessionId, task: TaskId) {
         let Some(attempt) = self.attempts.get_mut(&task).filter(|attempt| attempt.session == session) else { return };
@@ -401,6 +417,7 @@ impl Executor {
         let mut attempt = self.attempts.remove(&task).expect("only a running step ends");
         ledger.private.remove_all(&attempt.private);
         if !self.hosts.contains_key(&attempt.step.job) {
+            self.running.remove(&attempt.session);
             if attempt.blocked > 0 {
                 self.staffing.unblock(&attempt);
             }

@@ -59,6 +59,18 @@ impl Staffing {
         Some(job)
     }
 
+    /// A task that has looked for a value in vain lends its CPU to one job at a time, which is to be staffed.
+    pub fn lend_to_next(&mut self, now: Time, poller: &mut Attempt) {
+        if poller.blocked > 0 || poller.borrower.is_some_and(|job| self.has_started(job)) {
+            return;
+        }
+        if let Some((job, taken)) = self.local.start_on_loan(now, &self.taken[&poller.step.job], poller.depth) {
+            self.taken.insert(job, taken);
+            self.await_worker(job);
+            poller.borrower = Some(job);
+        }
+    }
+
     pub fn await_worker(&mut self, job: TaskId) {
         self.unstaffed.push(job);
     }

@@ -45,6 +45,8 @@ struct Read {
     reader: Reader,
     /// The reader has been counted as blocked.
     blocked: bool,
+    /// The step that lends out its CPU for that.
+    waiter: Option<TaskId>,
     kind: Kind,
 }
 
@@ -105,7 +107,7 @@ impl Reads {
     ) {
         self.prefetch.handle_get(ledger, &objects);
         ledger.ask_for(cx, objects.iter().copied());
-        self.open.insert(id, Read { objects, reader, blocked: false, kind: Kind::Get { sealed: 0 } });
+        self.open.insert(id, Read { objects, reader, blocked: false, waiter: None, kind: Kind::Get { sealed: 0 } });
         self.advance(cx, ledger, executor, id);
     }
 
@@ -150,7 +152,13 @@ impl Reads {
         self.timeouts.extend(timeout_at.map(|at| (at, id)));
         self.open.insert(
             id,
-            Read { objects, reader, blocked: false, kind: Kind::Wait { lacking, timeout_at, fetch_until, outcome } },
+            Read {
+                objects,
+                reader,
+                blocked: false,
+                waiter: None,
+                kind: Kind::Wait { lacking, timeout_at, fetch_until, outcome },
+            },
         );
         self.advance(cx, ledger, executor, id);
     }
@@ -168,7 +176,7 @@ impl Reads {
         self.timeouts.insert((timeout_at, id));
         self.crowded.insert((below, id));
         let kind = Kind::Room { below, timeout_at };
-        self.open.insert(id, Read { objects: Vec::new(), reader, blocked: false, kind });
+        self.open.insert(id, Read { objects: Vec::new(), reader, blocked: false, waiter: None, kind });
         self.advance(cx, ledger, executor, id);
     }
 
@@ -226,8 +234,13 @@ impl Reads {
                 self.timeouts.insert((*until, id));
             }
             Kind::Wait { lacking, timeout_at, .. } if *lacking == 0 || timeout_at.is_some_and(|at| at <= cx.now) => {
+                let is_vain = *lacking > 0;
                 answer_wait(cx, ledger, executor, id, read);
-                return self.close(ledger, executor, id);
+                self.close(ledger, executor, id);
+                if is_vain {
+                    executor.handle_vain_wait(cx.now, id.session);
+                }
+                return;
             }
             Kind::Room { below, timeout_at } if ledger.tables().unfinished() < *below || *timeout_at <= cx.now => {
                 cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() });
@@ -241,7 +254,8 @@ impl Reads {
         if read.ends_at_an_error() {
             self.errors.add(cx.now, id);
         }
-        if let Some(task) = read.reader.task {
+        read.waiter = executor.waiter(id.session, read.reader.task);
+        if let Some(task) = read.waiter {
             executor.block(id.session, task);
         }
     }
@@ -277,9 +291,7 @@ impl Reads {
             }
         };
         parked_on.iter().for_each(|object| ledger.unpark(*object, Waiter::Read(id)));
-        if read.blocked
-            && let Some(task) = read.reader.task
-        {
+        if let Some(task) = read.waiter {
             executor.unblock(id.session, task);
         }
     }
