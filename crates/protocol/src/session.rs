@@ -123,6 +123,8 @@ pub enum Op {
 
     /// The next submissions, puts and waits of the step `within` come from this branch.
     Branch(Branch),
+    /// The next submission, if it is a call on the lease, keeps its place among those of this task, which has ended.
+    Follow(TaskId),
     /// More of what the step `within` has read from clocks and the like. It goes ahead of all that may depend on it.
     /// Only a worker knows what the bytes mean.
     Inputs {
@@ -257,6 +259,7 @@ impl Op {
             Op::Consume { .. }
             | Op::IsCall(_)
             | Op::Branch(_)
+            | Op::Follow(_)
             | Op::Inputs { .. }
             | Op::Withdraw
             | Op::Turns(_)

@@ -159,7 +159,7 @@ impl Operation for Confirmation {
 impl<I: RecordedInputs> Session<I> {
     /// The program on whose behalf the thread submits.
     pub fn program_for(&self, context: Context) -> Program {
-        self.program_of(self.work.reader(context).map(|(step, _)| step).or_else(|| self.work.acting_for(context.step)))
+        self.program_of(self.work.member(context).map(|(step, _)| step).or_else(|| self.work.acting_for(context.step)))
     }
 
     /// The program that a step's submissions are part of, or with `None` those of this process.
@@ -215,6 +215,10 @@ impl<I: RecordedInputs> Session<I> {
         let is_excused = self.program_for(context).runs_ahead || step.is_some_and(|step| step.implied);
         let needs_save = self.saves && purpose == Purpose::Shown && !is_excused;
         let (within, is_replaying) = (step.map(|step| step.id), step.is_some_and(|step| step.replaying));
+        let is_call = matches!(&op, Op::Submit { spec, .. } if spec.callee().is_some());
+        if let Some((starter, _)) = context.branch.filter(|_| is_call && within.is_none()) {
+            self.queue(None, Op::Follow(starter));
+        }
         let confirm = needs_save && !is_replaying && context.open_batches == 0;
         let number = self.send(within, confirm, op, blobs);
         let ticket = within.filter(|_| is_replaying).map(|step| self.requests.expect_identity(number, step));

@@ -247,21 +247,26 @@ impl Work {
         self.acting_for(own).filter(|_| !self.keeps_no_history)
     }
 
-    /// The same, but a thread also speaks for the undeclared step that started it, as a branch of that.
+    /// The same, but a thread also speaks for the step that started it, as a branch of that.
     pub(crate) fn speaker(&self, context: Context) -> Option<(Step, Branch)> {
-        self.reader(context).or_else(|| {
+        self.member(context).or_else(|| {
             let step = self.recorded_step(context.step)?;
             // A thread that an earlier call started still races with the running one.
-            let branch = context.branch.filter(|_| context.step.is_none() && !step.deterministic);
+            let branch = context.branch.filter(|_| context.step.is_none());
             Some((step, branch.map_or(Branch::MAIN, |(_, branch)| branch)))
         })
     }
 
     /// The step and the branch whose inputs a thread's reads are. Declared code has promised not to depend on any.
     pub fn reader(&self, context: Context) -> Option<(Step, Branch)> {
+        self.member(context).filter(|(step, _)| !step.deterministic)
+    }
+
+    /// The running step of which the thread is a branch, if that has a history.
+    pub fn member(&self, context: Context) -> Option<(Step, Branch)> {
         let branch = context.branch.filter(|(parent, _)| context.step.is_none_or(|own| own == *parent));
         let (step, branch) = branch.or(context.step.map(|step| (step, Branch::MAIN)))?;
-        Some((*self.steps.get(&step).filter(|step| !step.deterministic && !self.keeps_no_history)?, branch))
+        Some((*self.steps.get(&step).filter(|_| !self.keeps_no_history)?, branch))
     }
 
     /// The one that the node takes the step's next request to come from.

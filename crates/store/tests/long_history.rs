@@ -40,7 +40,10 @@ impl Shard {
             extras,
         };
         let mut shard = Shard::new(0);
-        shard.apply(Record::Submit { by: By::Lease { caller: CALLER, number: 1, driver: true }, spec: spec.into() });
+        shard.apply(Record::Submit {
+            by: By::Lease { caller: CALLER, number: 1, driver: true, job: None },
+            spec: spec.into(),
+        });
         let by = By::Step { step: StepId { job: TASK, index: 0 }, slot: None };
         for put in puts() {
             shard.apply(Record::Put { by, id: put.task, value: Value::done(), program: None, is_arguments: false });

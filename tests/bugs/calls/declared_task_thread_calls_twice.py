@@ -1,4 +1,4 @@
-# Bug C7: open.
+# Bug C7: fixed.
 """A `deterministic=True` task makes 40 fixed calls, in order, from one helper thread. Its node dies half way. The
 first half is applied twice. Each should take effect once."""
 

@@ -1,4 +1,4 @@
-# Bug C7: open.
+# Bug C7: fixed.
 """A `deterministic=True` task calls an actor, then calls it from a helper thread that it joins, and then again
 itself. No fault. The calls take effect out of order. They should be in the order made, as they are without the
 declaration."""

@@ -1,4 +1,4 @@
-# Bug C7: open.
+# Bug C7: fixed.
 """An actor sends a log a line that is still being computed, and "close" from its `__ray_shutdown__`. No fault.
 "close" takes effect first. One caller's calls should take effect in the order made."""
 

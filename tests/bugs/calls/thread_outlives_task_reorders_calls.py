@@ -1,4 +1,4 @@
-# Bug C7: open.
+# Bug C7: fixed.
 """One thread of an ordinary task makes two calls to an actor, and the task returns between them. No fault. The
 second call overtakes the first. They should take effect in the order made."""
 

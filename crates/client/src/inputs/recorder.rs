@@ -88,15 +88,13 @@ impl Recorder<'_> {
         (OwnTape::is_mounted() && !IS_PAUSED.get()) || self.reader().is_some()
     }
 
-    /// Names the next branch that the thread starts at this site.
+    /// Names the next branch that the thread starts at this site. Declared code has branches too, for its history's sake.
     pub fn start_branch(self, site: Site, shares_work: bool) -> Option<(TaskId, Branch)> {
-        let (step, _) = self.reader().filter(|_| !OwnTape::is_mounted())?;
-        let id = self.with_inputs(|inputs, parent| {
-            let count = inputs.started.entry((parent, site)).or_default();
-            *count += 1;
-            xxh3_64(&codec::encode(&(parent, site, *count)))
-        })?;
-        Some((step, Branch { id, shares_work }))
+        let mut state = self.0.author.exchange.lock().ok().filter(|_| !IS_PAUSED.get() && !OwnTape::is_mounted())?;
+        let (step, parent) = state.session.work().member(self.0.author.contexts.get())?;
+        let count = state.session.inputs.open(step.id).started.entry((parent.id, site)).or_default();
+        *count += 1;
+        Some((step.id, Branch { id: xxh3_64(&codec::encode(&(parent.id, site, *count))), shares_work }))
     }
 
     /// A number that is one more than the last that this branch drew here, and the same in every attempt.

@@ -17,7 +17,10 @@ pub const TASK_CALLS: u8 = b'a';
 
 /// Each request of the driver has the number of the ID that it makes.
 pub fn submit_by_driver(spec: Spec) -> Record {
-    Record::Submit { by: By::Lease { caller: DRIVER, number: spec.id.position, driver: true }, spec: spec.into() }
+    Record::Submit {
+        by: By::Lease { caller: DRIVER, number: spec.id.position, driver: true, job: None },
+        spec: spec.into(),
+    }
 }
 
 pub fn driver_call_id(number: u8) -> TaskId {

@@ -173,7 +173,7 @@ impl World {
             Step::DriverLeaves => {
                 let replies = (0..model.driver_calls).map(|number| program::driver_call_id(number).result(0));
                 let objects = replies.chain([ACTOR.actor().object()]).collect();
-                let by = By::Lease { caller: DRIVER, number: u64::MAX, driver: true };
+                let by = By::Lease { caller: DRIVER, number: u64::MAX, driver: true, job: None };
                 self.shards[0].commit(&Record::Release { by, objects })
             }
             Step::TaskRuns(at) => self.run_task(model, at),

@@ -207,12 +207,11 @@ pub enum By {
         caller: CallerId,
         number: u64,
         driver: bool,
+        /// The job whose threads are asking, and whose calls so must not be overtaken.
+        job: Option<TaskId>,
     },
     /// With a `slot`, the request enters the step's history.
-    Step {
-        step: StepId,
-        slot: Option<Slot>,
-    },
+    Step { step: StepId, slot: Option<Slot> },
 }
 
 /// Where a step remembers a request.

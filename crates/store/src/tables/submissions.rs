@@ -21,7 +21,7 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     // Nothing answers the making of an actor that has no name.
     tables.unfinished += u64::from(spec.returns > 0 || !matches!(spec.kind, Kind::Actor(..)));
     let (caller, parent) = match by {
-        By::Lease { caller, .. } => (TaskId { caller, position: u64::MAX }, None),
+        By::Lease { caller, job, .. } => (job.unwrap_or(TaskId { caller, position: u64::MAX }), None),
         By::Step { step, .. } => (step.job, tables.jobs.get(&step.job).zip(tables.step(step))),
     };
     let depth = parent.map_or(0, |(job, _)| job.depth.saturating_add(1));
@@ -138,7 +138,7 @@ pub(super) fn hold(
     answer: Option<(Answer, Option<&Spec>)>,
 ) {
     match by {
-        By::Lease { caller, number, driver } => {
+        By::Lease { caller, number, driver, .. } => {
             tables.leases.renew(caller, number, driver).hold(objects, &mut tables.objects)
         }
         By::Step { step, slot } => {

@@ -31,7 +31,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             tables.objects.release_all(routed.into_iter().map(|(id, _)| id));
         }
         Record::Release { by, objects } => {
-            if let By::Lease { caller, number, driver } = by {
+            if let By::Lease { caller, number, driver, .. } = by {
                 tables.leases.renew(caller, number, driver).release(objects, &mut tables.objects);
             }
         }

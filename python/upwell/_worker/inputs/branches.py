@@ -44,8 +44,6 @@ def run_as(branch: Branch | None, function: Callable[..., Any], /, *args: Any, *
 
 def start(kind: str, *, shares_work: bool = False) -> Branch | None:
     """For a stand-in, whose caller is starting it."""
-    if not Recorder.is_recording():
-        return None
     return Recorder.start_branch(sites.at(sys._getframe(1).f_back, kind), shares_work)
 
 

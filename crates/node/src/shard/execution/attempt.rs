@@ -49,6 +49,8 @@ pub(crate) struct Attempt {
     logged_calls: usize,
     /// It has asked something that is not in the history.
     has_differed: bool,
+    /// Threads have asked, in this attempt or an earlier one, so even declared code has no one order.
+    has_threads: bool,
     matcher: Matcher,
 }
 
@@ -86,13 +88,19 @@ impl Attempt {
             calls: 0,
             logged_calls: step.map_or(0, |step| step.history.iter().filter(|event| event.is_call()).count()),
             has_differed: false,
+            has_threads: step.is_some_and(|step| step.history.iter().any(|event| event.branch != Branch::MAIN)),
             matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
         }
     }
 
+    fn must_keep_order(&self, step: &Step) -> bool {
+        step.spec.deterministic && !self.has_threads
+    }
+
     /// The recorded answer, if an earlier attempt asked the same.
     pub fn recall(&mut self, step: &Step, branch: Branch, question: Digest) -> Option<Answer> {
-        let claim = if step.spec.deterministic { Matcher::claim_next } else { Matcher::claim };
+        self.has_threads |= branch != Branch::MAIN;
+        let claim = if self.must_keep_order(step) { Matcher::claim_next } else { Matcher::claim };
         Some(claim(&mut self.matcher, &step.history, branch, question)?.answer.clone())
     }
 
@@ -115,7 +123,7 @@ impl Attempt {
     /// For a request that is not in the history.
     pub fn admit(&mut self, step: &Step, Question { branch, digest, site, .. }: Question) -> Verdict {
         // A finished call's effects are final, and declared code promised to have only one history.
-        self.diverged |= step.progress != Progress::Open || (step.spec.deterministic && !self.matcher.is_done());
+        self.diverged |= step.progress != Progress::Open || (self.must_keep_order(step) && !self.matcher.is_done());
         self.has_differed = true;
         let slot = Some(Slot { branch, question: digest, site });
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }

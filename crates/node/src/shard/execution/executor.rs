@@ -49,6 +49,8 @@ pub(crate) struct Executor {
     /// Actors whose workers keep dying get no other before this.
     backoffs: Map<TaskId, Time>,
     pub lateness: Lateness,
+    /// What each worker has said in an [`upwell_protocol::session::Op::Follow`], until its next submission.
+    pub followed: Map<SessionId, TaskId>,
     /// For each worker, the last task that it submitted while it was replaying. Such tasks redo lost work too.
     pub redone: Map<SessionId, TaskId>,
     /// When to look at a job again, for the sake of an actor's checkpoint.
@@ -76,6 +78,7 @@ impl Executor {
             testimony: Testimony::default(),
             backoffs: Map::default(),
             lateness: Lateness::default(),
+            followed: Map::default(),
             redone: Map::default(),
             alarms: BTreeSet::new(),
             is_draining: false,
@@ -452,6 +455,7 @@ impl Executor {
         let crashed = crashed && !captures::handle_crash(cx, ledger, self, session);
         self.staffing.withhold(session);
         self.redone.remove(&session);
+        self.followed.remove(&session);
         self.drafts.drop(ledger, keeper, session);
         let death = self.testimony.take(session);
         if let Some(task) = self.restoring.remove(&session) {

@@ -67,7 +67,8 @@ impl Desk<'_> {
         let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);
         let Request { number, within, confirm, op } = request;
         let (id, tables) = (ReadId { session, number }, self.ledger.tables());
-        let lease = By::Lease { caller, number, driver };
+        let followed = matches!(op, Op::Submit { .. }).then(|| self.executor.followed.remove(&session)).flatten();
+        let lease = By::Lease { caller, number, driver, job: self.executor.actor_on(session).or(followed) };
         let step = self.executor.attempt(session, within).map(|attempt| attempt.step);
         let step = step.and_then(|step| Some((step, Sight::of_step(tables, step)?)));
         // The job has just ended, say for what its replay did. Made on the lease, these could be made a second time.
@@ -191,6 +192,7 @@ impl Desk<'_> {
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });
             }
 
+            Op::Follow(task) => _ = self.executor.followed.insert(id.session, task),
             Op::Branch(branch) => {
                 if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
                     attempt.branch = branch;

@@ -112,5 +112,5 @@ impl Reruns {
 }
 
 fn by(caller: CallerId) -> By {
-    By::Lease { caller, number: 0, driver: false }
+    By::Lease { caller, number: 0, driver: false, job: None }
 }
