@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use upwell_client::Viewing;
-use upwell_link::{Address, KEY_FILE_VARIABLE, Key, tls::Tls};
+use upwell_link::{Address, Fingerprint, KEY_FILE_VARIABLE, Key, tls::Tls};
 use upwell_protocol::{Charter, Durability, Resources, SPOT_LABEL};
 use upwell_runtime::{Listening, Options};
 use upwell_watch::Site;
@@ -153,8 +153,23 @@ fn key_and_dir(args: &Node, port: u16) -> Result<(Key, PathBuf), Error> {
     {
         return Err(upwell_link::Error::WrongKey { ours: key.fingerprint(), theirs }.into());
     }
-    let dir = dir(&format!("-{}", key.fingerprint()));
+    let earlier = args.dir.is_none().then(|| earlier_dir(args, port, key.fingerprint())).flatten();
+    let dir = earlier.unwrap_or_else(|| dir(&format!("-{}", key.fingerprint())));
     Ok((key, dir))
+}
+
+/// The usual folder in which this machine has had a node of the cluster, as its founder or not. A node that chooses its
+/// own port may have had another.
+fn earlier_dir(args: &Node, port: u16, cluster: Fingerprint) -> Option<PathBuf> {
+    let (prefix, suffix) = (format!("{}-", machine::host_name()), format!("-{cluster}"));
+    let port_of = |dir: &Path| {
+        let rest = dir.file_name()?.to_str()?.strip_prefix(&prefix)?;
+        rest.strip_suffix(&suffix).unwrap_or(rest).parse::<u16>().ok()
+    };
+    let dirs = std::fs::read_dir(machine::home().join("nodes")).ok()?.flatten().map(|entry| entry.path());
+    let dirs = dirs.filter_map(|dir| Some((port_of(&dir).filter(|it| *it == port || args.listen.is_none())?, dir)));
+    let vacant = dirs.filter(|(_, dir)| upwell_runtime::is_vacant_folder_of(dir, cluster));
+    vacant.map(|(its_port, dir)| (its_port != port, its_port, dir)).min().map(|(.., dir)| dir)
 }
 
 fn explain_joining(listening: &Listening, key: &Key, key_file: &Path, charter: Charter) {

@@ -1,4 +1,4 @@
-# Bug S9: open.
+# Bug S9: fixed.
 """Three machines run `upwell node` without --dir. After a power cut the founder is given --join and --key-file, as
 docs/operating.md says. It opens another, empty folder under a new ID, and the cluster never comes back. Right: the
 account still has its 100."""

@@ -12,6 +12,7 @@ use super::{At, DRAFT_SUFFIX};
 use crate::{Error, os};
 
 const LOG_FOLDER: &str = "log";
+const FINGERPRINT_FILE: &str = "fingerprint";
 const PARTS: [&str; 3] = [LOG_FOLDER, "coordinator", "blobs"];
 /// One that is damaged may well be another valid ID.
 const ID_COPIES: usize = 3;
@@ -70,9 +71,8 @@ impl Folder {
 
     /// Refuses a folder that has the data of another cluster, whose nodes this one would wait for in vain.
     pub fn claim_for(&self, cluster: Fingerprint) -> Result<(), Error> {
-        let path = self.path.join("fingerprint");
-        // Twice, so that damage is not taken for another cluster.
-        let (ours, text) = (format!("{cluster} {cluster}"), fs::read_to_string(&path).unwrap_or_default());
+        let path = self.path.join(FINGERPRINT_FILE);
+        let (ours, text) = (fingerprint_text(cluster), fs::read_to_string(&path).unwrap_or_default());
         match text.split_once(' ') {
             _ if text == ours => Ok(()),
             Some((found, again)) if found == again && !PARTS.iter().all(|part| is_empty(&self.path.join(part))) => {
@@ -127,6 +127,17 @@ impl Drop for Folder {
     fn drop(&mut self) {
         let _ = self.lock.unlock();
     }
+}
+
+/// Twice, so that damage is not taken for another cluster.
+fn fingerprint_text(cluster: Fingerprint) -> String {
+    format!("{cluster} {cluster}")
+}
+
+/// Whether this is the folder of a node of the cluster that is not running.
+pub fn is_vacant_folder_of(dir: &Path, cluster: Fingerprint) -> bool {
+    fs::read_to_string(dir.join(FINGERPRINT_FILE)).is_ok_and(|text| text == fingerprint_text(cluster))
+        && File::open(dir).is_ok_and(|lock| lock.try_lock().is_ok() && lock.unlock().is_ok())
 }
 
 /// Refuses a folder that is another user's, or that is neither a node's nor as good as empty. It changes nothing.
