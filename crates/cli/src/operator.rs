@@ -74,7 +74,7 @@ impl Console {
     }
 }
 
-/// Returns once the node has exited, which it does within a limit of its own.
+/// Returns once the node has exited, which it does within a limit of its own unless it cannot be spared.
 pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
     let mut console = Console::open(target)?;
     let view = console.view()?;
@@ -83,7 +83,7 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
         return Err(Error::NoHeir(*node));
     }
     upwell_client::command(peer.address, &console.tls, Command::Drain, ANSWER_TIMEOUT)?;
-    let mut was_relieved = false;
+    let (began, mut was_relieved, mut was_needed) = (Instant::now(), false, false);
     loop {
         thread::sleep(POLL_PERIOD);
         let is_gone = match upwell_client::status(peer.address, &console.tls, Viewing::Always, ANSWER_TIMEOUT) {
@@ -95,6 +95,17 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
         if is_gone || view.living(*node).is_none_or(|info| info.peer != peer) {
             break;
         }
+        let is_needed = !view.can_spare(*node);
+        match view.duty(*node) {
+            Duty::Working if is_needed => return Err(Error::NoHeir(*node)),
+            Duty::Working if began.elapsed() > AGREEMENT_TIMEOUT => return Err(Error::NoAgreement),
+            _ if is_needed && !was_needed => eprintln!(
+                "upwell: too few other machines are left to take over from node {node}, so it stays, with its vote and \
+                 its copies. Its drain goes on when another machine joins or returns"
+            ),
+            _ => {}
+        }
+        was_needed = is_needed;
     }
     if !was_relieved {
         return Err(Error::DrainCutShort(*node));

@@ -158,6 +158,12 @@ impl Coordinator {
         self.request(now, Request::Room(self.info.peer, room));
     }
 
+    /// The same for [`Duty::Draining`], but it is granted only if the others can spare this node.
+    pub fn ask_to_drain(&mut self, now: Time) {
+        let now = self.stir(now);
+        self.request(now, Request::Drain(self.info.peer));
+    }
+
     /// Asks that a dead node be neither listed nor waited for any more. This too must be repeated. It needs no view.
     pub fn forget(&mut self, now: Time, node: NodeId) {
         let now = self.stir(now);

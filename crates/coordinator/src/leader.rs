@@ -26,6 +26,7 @@ pub(crate) struct Leader {
     joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
     withdrawals: Vec<(Peer, Duty)>,
     rooms: BTreeMap<Peer, Room>,
+    drains: BTreeSet<Peer>,
     changes: BTreeSet<ShardChange>,
     offers: Offers,
     evictions: Evictions,
@@ -47,6 +48,7 @@ impl Leader {
             slow_copies: SlowCopies::default(),
             joins: BTreeMap::new(),
             withdrawals: Vec::new(),
+            drains: BTreeSet::new(),
             changes: BTreeSet::new(),
             rooms: BTreeMap::new(),
             offers: Offers::default(),
@@ -88,6 +90,7 @@ impl Leader {
                 }
             }
             Request::Room(peer, room) => self.has_news |= self.rooms.insert(peer, room) != Some(room),
+            Request::Drain(peer) => self.has_news |= view.duty(peer.node) == Duty::Working && self.drains.insert(peer),
             Request::Change(ShardChange::Offer { shard, version, from, reach, damaged }) => {
                 self.has_news |= self.offers.record(now, view, shard, Offer { from, reach, damaged, version });
             }
@@ -147,6 +150,11 @@ impl Leader {
         }
         self.withdrawals.drain(..).for_each(|(peer, duty)| draft.withdraw(peer, duty));
         mem::take(&mut self.rooms).into_iter().for_each(|(peer, room)| draft.set_room(peer, room));
+        for peer in mem::take(&mut self.drains) {
+            if draft.view().can_spare(peer.node) {
+                draft.withdraw(peer, Duty::Draining);
+            }
+        }
         let mut joined = Vec::new();
         for (info, replaces) in mem::take(&mut self.joins).into_values() {
             if is_current(&state.view, info.peer, replaces) {

@@ -1,52 +1,91 @@
 //! A node's way out of the cluster: first its jobs go, and then its shards, its copies and its roles.
 //!
-//! Exiting at any point on the way is only as bad as a crash, so every wait here has a limit.
+//! Exiting on the way is as bad as a crash, which the cluster may not survive if another node has just died. So a node
+//! that is drained by an operator stays for as long as it cannot be spared. One that has been sent a signal must end, and
+//! stays only for a limited time, and only if it is a death that has made it needed.
+
+use std::sync::Arc;
 
 use upwell_protocol::{Duration, Duty, NodeId, Time, View};
 
 /// How often the coordinator is asked again.
 const REPEAT_GAP: Duration = Duration::from_millis(100);
-/// A cluster that takes longer than this to agree has probably lost its majority.
+/// A cluster that takes longer than this to agree, or to find a leader, has probably lost its majority.
 const AGREEMENT_LIMIT: Duration = Duration::from_secs(10);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(300);
 
 pub(crate) struct Departure {
+    /// Or when an operator's drain was last held up.
     began: Time,
+    last_led: Time,
+    /// If a signal has come, the view at that time.
+    signalled_in: Option<Option<Arc<View>>>,
     /// The last thing that was asked for, and when to ask again.
     asked: (Duty, Time),
 }
 
 pub(crate) enum Step {
     Wait,
+    /// The leader grants this only if the node can be spared, and so to no more nodes at once than can be.
+    AskToDrain,
     Ask(Duty),
+    /// The drain was not granted, and the node carries on.
+    Stay,
     Exit(&'static str),
 }
 
 impl Departure {
     pub fn new(now: Time) -> Self {
-        Departure { began: now, asked: (Duty::Draining, now) }
+        Departure { began: now, last_led: now, signalled_in: None, asked: (Duty::Draining, now) }
+    }
+
+    pub fn handle_signal(&mut self, view: Option<Arc<View>>) {
+        self.signalled_in = Some(view);
     }
 
     /// `is_drained` says that the node's own shard has nothing more to do here.
-    pub fn poll(&mut self, now: Time, me: NodeId, view: Option<&View>, is_drained: bool) -> Step {
+    pub fn poll(&mut self, now: Time, me: NodeId, view: Option<&View>, has_leader: bool, is_drained: bool) -> Step {
         let Some(view) = view else { return Step::Exit("it had not joined, so it had nothing to hand over") };
-        let (duty, waited) = (view.duty(me), now - self.began);
+        let (duty, can_spare, must_end) = (view.duty(me), view.can_spare(me), self.signalled_in.is_some());
+        if has_leader {
+            self.last_led = now;
+        }
+        if !can_spare && !must_end {
+            self.began = now;
+        }
+        let waited = now - self.began;
         let wanted = match duty {
             Duty::Leaving if !view.relies_on(me) => return Step::Exit("it has handed everything over"),
-            _ if !view.can_spare(me) => return Step::Exit("too few other machines are left to take over from it"),
+            Duty::Working if !must_end && (!can_spare || waited >= AGREEMENT_LIMIT) => return Step::Stay,
+            _ if must_end && !can_spare && !self.stands_in_for_the_dead(now, me, view) => {
+                return Step::Exit("too few other machines are left to take over from it");
+            }
             Duty::Working if waited >= AGREEMENT_LIMIT => return Step::Exit("the cluster did not agree to its drain"),
             _ if waited >= HANDOVER_LIMIT => return Step::Exit("its handover took too long"),
-            Duty::Draining if is_drained => Duty::Leaving,
+            Duty::Draining if is_drained && can_spare => Duty::Leaving,
             _ => duty.max(Duty::Draining),
         };
         if wanted <= self.asked.0 && now < self.asked.1 {
             return Step::Wait;
         }
         self.asked = (wanted, now + REPEAT_GAP);
-        if wanted > duty { Step::Ask(wanted) } else { Step::Wait }
+        match duty {
+            _ if wanted <= duty => Step::Wait,
+            Duty::Working if !must_end => Step::AskToDrain,
+            _ => Step::Ask(wanted),
+        }
     }
 
     pub fn deadline(&self) -> Time {
         self.asked.1
+    }
+
+    /// Whether a node that was to take over has died since the signal, and others go on that need this one.
+    fn stands_in_for_the_dead(&self, now: Time, me: NodeId, view: &View) -> bool {
+        let Some(Some(then)) = &self.signalled_in else { return false };
+        let means_to_stay = |node: &NodeId| *node != me && view.duty(*node) == Duty::Working;
+        let heirs = then.living_nodes().map(|info| info.peer.node).filter(means_to_stay);
+        let (living, dead): (Vec<_>, Vec<_>) = heirs.partition(|node| view.living(*node).is_some());
+        !living.is_empty() && !dead.is_empty() && now - self.last_led < AGREEMENT_LIMIT
     }
 }

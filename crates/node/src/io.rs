@@ -31,6 +31,8 @@ pub enum Input {
         from: Peer,
         message: Message,
     },
+    /// A signal has asked the process to end. It drains first, as far as it can.
+    Terminate,
     /// A connection to this address was refused, so no node is listening there. A mere reset or silence is not this.
     Refused(SocketAddr),
     /// A connection to this address broke, so recent messages may be lost.
@@ -157,7 +159,7 @@ pub enum Output {
         reason: String,
         coordinator: upwell_protocol::Files,
     },
-    /// Answers [`Command::Drain`]: the process should end, and `outcome` says how far the handover got.
+    /// Answers [`Command::Drain`] or [`Input::Terminate`]: the process should end, and `outcome` says how far the handover got.
     Exit {
         outcome: String,
     },

@@ -79,7 +79,7 @@ impl Node {
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
-        if self.stage != Stage::Living && !matches!(input, Input::Command(Command::Drain)) {
+        if self.stage != Stage::Living && !matches!(input, Input::Command(Command::Drain) | Input::Terminate) {
             return;
         }
 
@@ -122,6 +122,9 @@ impl Node {
             }
 
             Input::Command(Command::Drain) => _ = self.departure.get_or_insert(Departure::new(now)),
+            Input::Terminate => {
+                self.departure.get_or_insert(Departure::new(now)).handle_signal(self.commons.view.clone())
+            }
             Input::Command(Command::DeclareLost(shard)) => {
                 if let Some(config) = self.commons.view.as_ref().and_then(|view| view.shards.get(&shard)) {
                     self.coordinator.propose(now, ShardChange::Abandon { shard, version: config.version });
@@ -367,6 +370,10 @@ impl Node {
         let before = commons.view.replace(view.clone());
         event_log::describe_view(commons.outbox.me, before.as_deref(), &view, &mut commons.chronicle.unlogged);
         commons.chronicle.note_view(now, me, before.as_deref(), &view);
+        // A drain may be granted after the node has stopped asking.
+        if view.duty(me) > Duty::Working {
+            self.departure.get_or_insert(Departure::new(now));
+        }
         commons.copies.handle_view(now, &view);
         commons.outbox.bypasses.handle_view(&view);
         self.global.handle_view(&view, me);
@@ -469,8 +476,11 @@ impl Node {
         let me = self.id();
         let Some(departure) = &mut self.departure else { return };
         let is_drained = self.shards.get(me.shard()).is_none_or(Shard::is_drained);
-        match departure.poll(now, me, self.commons.view.as_deref(), is_drained) {
+        let has_leader = self.coordinator.leader().is_some();
+        match departure.poll(now, me, self.commons.view.as_deref(), has_leader, is_drained) {
             Step::Wait => {}
+            Step::Stay => self.departure = None,
+            Step::AskToDrain => self.coordinator.ask_to_drain(now),
             Step::Ask(duty) => self.coordinator.withdraw(now, duty),
             Step::Exit(outcome) => self.restart(outcome.into()),
         }

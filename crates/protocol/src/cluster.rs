@@ -322,7 +322,7 @@ impl View {
 /// What an operator may tell a node to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Hand everything over to other nodes, and exit.
+    /// Hand everything over to other nodes, and exit. A node that cannot be spared stays.
     Drain,
     /// Stop waiting for a shard that has no primary, or is quarantined.
     DeclareLost(ShardId),

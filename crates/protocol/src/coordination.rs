@@ -165,6 +165,8 @@ pub enum Request {
     Change(ShardChange),
     /// From a node, about its own disk.
     Room(Peer, crate::Room),
+    /// As a withdrawal to [`Duty::Draining`], but only if the node can be spared.
+    Drain(Peer),
 }
 
 /// The fields of the Raft library's message that are in use, so that protobuf never parses bytes from the network.

@@ -13,7 +13,7 @@ use upwell_node::{Config, Input, Limits, Node, Output};
 use upwell_protocol::watch::{Account, Observation, Query, Usage};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{
-    Command, DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, Volume, earliest,
+    DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, Volume, earliest,
 };
 
 use crate::blobs::{Blobs, Manner, Partials};
@@ -272,9 +272,7 @@ impl<C: Core> Life<C> {
                 tokens::LISTENER => self.sessions.accept(now, &self.blobs),
                 tokens::LOG_WRITTEN => writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?,
                 tokens::ALARM => self.alarm.rang(),
-                tokens::SIGNALS if signals::stop_request_count() == 1 => {
-                    self.inbox.push(Input::Command(Command::Drain))
-                }
+                tokens::SIGNALS if signals::stop_request_count() == 1 => self.inbox.push(Input::Terminate),
                 tokens::SIGNALS | tokens::STOP => self.ending = Some(Ok(Ending::Stop)),
                 // The mailbox is looked at in every turn.
                 _ => {}

@@ -20,8 +20,10 @@ pub enum Fault {
         damage: Option<Damage>,
         downtime: Duration,
     },
-    /// The nodes are told to drain. Each comes back this long after it exits.
+    /// The nodes are sent SIGTERM. Each comes back this long after it exits.
     Drain(Vec<HostId>, Duration),
+    /// The same, by `upwell drain`, which a node may refuse.
+    AskToDrain(Vec<HostId>, Duration),
     /// The nodes never return.
     Destroy {
         hosts: Vec<HostId>,

@@ -230,6 +230,7 @@ impl Simulation {
                 }
             }
             Fault::Drain(hosts, leave) => hosts.into_iter().for_each(|id| self.hosts[id].drain(leave, cx)),
+            Fault::AskToDrain(hosts, leave) => hosts.into_iter().for_each(|id| self.hosts[id].ask_to_drain(leave, cx)),
             Fault::Destroy { hosts, how } => {
                 for id in hosts {
                     stop(&mut self.hosts[id], how, cx);

@@ -1,4 +1,4 @@
-# Bug O10: open.
+# Bug O10: fixed.
 """One of three nodes is being drained, and is waiting for a task to end, when another dies. The draining node exits
 at once, with its copies and its vote, and the cluster stops. It should stay until it can be spared, so that one
 death costs only time."""

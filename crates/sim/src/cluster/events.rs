@@ -17,6 +17,7 @@ pub enum HostEvent {
     /// The runtime has given up waiting for a disk that will hang until then.
     DiskHung(Time),
     Command(Command),
+    Terminate,
     Measured(DiskSpace),
     Synced(Volume, u64),
     Replay(Box<Replay>),

@@ -220,6 +220,13 @@ impl Host {
 
     pub fn drain(&mut self, leave: Duration, cx: &mut Context) {
         self.leave = self.process.as_ref().map(|_| leave);
+        if let Some(process) = &self.process {
+            self.handle(process.life, HostEvent::Terminate, cx);
+        }
+    }
+
+    pub fn ask_to_drain(&mut self, leave: Duration, cx: &mut Context) {
+        self.leave = self.process.as_ref().map(|_| leave);
         self.command(Command::Drain, cx);
     }
 

@@ -161,6 +161,7 @@ impl Process {
             HostEvent::Replay(replay) => self.input(Input::Replayed(replay.run()), cx),
             HostEvent::BlobCopied(blob, bytes) => self.store(blob, bytes, cx),
             HostEvent::Command(command) => self.input(Input::Command(command), cx),
+            HostEvent::Terminate => self.input(Input::Terminate, cx),
             HostEvent::Measured(space) => self.input(Input::DiskSpace(space), cx),
             HostEvent::RotFound(blob) => self.handle_rot(blob, disk, cx),
             HostEvent::Dialled(driver, resume) => {

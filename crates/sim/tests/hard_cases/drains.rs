@@ -1,6 +1,6 @@
 //! Nodes that leave with work, or with the last good copies of a value.
 
-use upwell_protocol::{Failure, ShardId};
+use upwell_protocol::{Duty, Failure, NodeId, ShardId};
 use upwell_sim::workload::scenes::{self, Scene};
 use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library};
 use upwell_sim::{Death, Fault, HostId, Promise, Simulation, finish_work};
@@ -101,6 +101,36 @@ fn a_value_that_is_damaged_on_every_copy_holds_up_no_drain() {
         sim.strike(Fault::Drain(backups_of_home(sim), PATIENCE));
         let drained = |sim: &Simulation| sim.trace().story().matches("it has handed everything over").count();
         sim.require(Promise::Recovery, PATIENCE / 2, |sim| drained(sim) == 2)
+    });
+}
+
+#[test]
+fn a_draining_node_stays_while_a_death_leaves_nobody_to_take_over() {
+    for drain in [Fault::Drain, Fault::AskToDrain] {
+        stage(late_submission(vec![Compute(2 * PAUSE), Unseeded]), |sim, task| {
+            run_until_started(sim, task, 1)?;
+            sim.strike(drain(vec![HOME], PAUSE));
+            for host in [2, 3, 4] {
+                sim.run_for(PAUSE / 4)?;
+                sim.strike(Fault::Stop { hosts: vec![host], how: Death::Killed, damage: None, downtime: PATIENCE });
+            }
+            sim.require(Promise::Completion, PATIENCE / 2, |sim| sim.living_drivers().is_empty())?;
+            assert!(!sim.trace().story().contains("exits"));
+            sim.require(Promise::Recovery, 2 * PATIENCE, |sim| sim.trace().story().contains("handed everything over"))
+        });
+    }
+}
+
+#[test]
+fn of_nodes_that_are_all_asked_to_drain_at_once_two_stay_and_work() {
+    stage(late_submission(vec![Unseeded]), |sim, _| {
+        sim.strike(Fault::AskToDrain((0..MACHINES).collect(), PATIENCE));
+        sim.run_for(PATIENCE / 2)?;
+        let view = sim.view().expect("the cluster is up");
+        assert_eq!(sim.trace().story().matches("it has handed everything over").count(), MACHINES - 2);
+        assert_eq!((0..MACHINES as u32).filter(|node| view.duty(NodeId(*node)) == Duty::Working).count(), 2);
+        assert!(sim.living_drivers().is_empty());
+        Ok(())
     });
 }
 
