@@ -305,12 +305,17 @@ impl Coordinator {
                         joining.note_agreement(from.address);
                     }
                     joining.note_crowd(members);
-                    joining.handle_referral(from, leader, known_as, &mut self.outbox);
+                    joining.handle_referral(now, from, leader, known_as, &mut self.outbox);
                 }
             }
             Body::Join { info, replaces } => {
                 if let (Some(leader), Some(state)) = (&mut self.office.leader, self.ledger.state()) {
-                    leader.handle_join(now, &state.view, *info, replaces);
+                    if leader.hears(now, info.peer, from, &state.council) {
+                        leader.handle_join(now, &state.view, *info, replaces);
+                    }
+                } else if let Some(leader) = self.leader_peer().filter(|_| from == info.peer && self.office.is_seated())
+                {
+                    self.outbox.send(leader.address, Body::Join { info, replaces });
                 }
             }
             Body::Beat(beat) => {
@@ -333,6 +338,9 @@ impl Coordinator {
                     leader.handle_pong(now, from, &mut self.office.delays);
                 }
             }
+            Body::Detour { leader, suspect, is_answered } => {
+                self.handle_detour(now, from, leader, suspect, is_answered)
+            }
             Body::Request { request, forwarded } => self.handle_request(now, from, request, forwarded),
             Body::Pull => self.ledger.answer_pull(from.address, position, &mut self.outbox),
             Body::News(deltas) => deltas.into_iter().for_each(|delta| self.ledger.commit(delta, &mut self.outbox)),
@@ -343,6 +351,21 @@ impl Coordinator {
             }
             Body::Gone(node) => self.office.recovery.iter_mut().for_each(|recovery| recovery.give_up_on(node)),
             Body::Raft(_) | Body::Recovery(_) | Body::Ancestry(_) => {}
+        }
+    }
+
+    fn handle_detour(&mut self, now: Time, from: Peer, leader: Peer, suspect: Peer, is_answered: bool) {
+        let (origin, destination) = if is_answered { (suspect, leader) } else { (leader, suspect) };
+        if destination != self.info.peer {
+            if from == origin {
+                self.outbox.send(destination.address, Body::Detour { leader, suspect, is_answered });
+            }
+        } else if !is_answered {
+            self.outbox.send(from.address, Body::Detour { leader, suspect, is_answered: true });
+        } else if let (Some(leader), Some(state)) = (&mut self.office.leader, self.ledger.state())
+            && leader.hears(now, suspect, from, &state.council)
+        {
+            leader.handle_pong(now, suspect, &mut self.office.delays);
         }
     }
 

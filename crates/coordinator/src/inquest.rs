@@ -1,4 +1,5 @@
-//! The leader's part in failure detection. A node is dead if a neighbour reports it and it does not answer the leader.
+//! The leader's part in failure detection. A node is dead if a neighbour reports it and it answers the leader
+//! neither directly nor through its `go_betweens`.
 //!
 //! With one judge, a broken link between two other nodes kills neither. And since joining takes the same round
 //! trip, a node that was declared dead stays out until its fault has healed.
@@ -16,7 +17,7 @@ use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{Duration, Peer, Time, Timeouts};
 
 use crate::delays::{self, Delays};
-use crate::{outbox::Outbox, topology};
+use crate::{go_betweens, outbox::Outbox, topology};
 
 /// How often a suspect is asked before the leader's patience ends.
 const PINGS: u32 = 12;
@@ -38,6 +39,8 @@ struct Case {
     is_needed: bool,
     next_ping: Time,
     widened: bool,
+    /// It has been silent for so long that it is asked through the voters too.
+    takes_detours: bool,
     convicted: Option<Time>,
     /// The nodes that have answered since it was opened, and how soon. Only voters are kept.
     controls: BTreeMap<Peer, Duration>,
@@ -90,8 +93,9 @@ impl Inquest {
         if !self.cases.contains_key(&peer) {
             self.unlogged.push(LogEvent::Suspected { suspect: peer, why });
         }
-        let (accused, is_needed, widened, convicted, controls) = Default::default();
-        let case = Case { opened: now, accused, is_needed, next_ping: now, widened, convicted, controls };
+        let (accused, is_needed, widened, takes_detours, convicted, controls) = Default::default();
+        let case =
+            Case { opened: now, accused, is_needed, next_ping: now, widened, takes_detours, convicted, controls };
         self.cases.entry(peer).or_insert(case)
     }
 
@@ -160,6 +164,7 @@ impl Inquest {
                 self.unlogged.push(LogEvent::TimedOut { suspect: *peer, after, patience, voters_took });
             }
             let seems_dead = case.accused.is_some_and(|at| now - at >= patience / WIDEN_AFTER_ONE_IN);
+            case.takes_detours = case.matters() && after >= timeouts.verdict() / WIDEN_AFTER_ONE_IN;
             if !case.widened && (case.convicted.is_some() || seems_dead) {
                 case.widened = true;
                 unwatched.extend(topology::neighbours(state, peer.node).into_iter().map(|next| (next, peer.node)));
@@ -175,6 +180,9 @@ impl Inquest {
         for (peer, case) in self.cases.iter_mut().filter(|(_, case)| now >= case.next_ping) {
             case.next_ping = now + patience_with(peer, Duration::ZERO) / PINGS;
             pinged.insert(*peer);
+            for voter in go_betweens::candidates(council, me, *peer).filter(|_| case.takes_detours) {
+                outbox.send(voter.address, Body::Detour { leader: me, suspect: *peer, is_answered: false });
+            }
             if case.control_time(me, council).is_none() {
                 let silent = council.seats.iter().filter(|seat| **seat != me && !case.controls.contains_key(seat));
                 self.controls.extend(silent.clone());

@@ -9,6 +9,8 @@ use crate::{outbox::Outbox, petitions};
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(250);
+/// A leader that has been named for this long, and has not answered, may be beyond a broken link.
+const DETOUR_AFTER: Duration = Duration::from_secs(1);
 const CONTACTS_PER_ROUND: usize = 3;
 
 pub(crate) struct Joining {
@@ -23,6 +25,8 @@ pub(crate) struct Joining {
     retry: Duration,
     /// The round in which a contact first said that this life has been admitted.
     admitted_in: Option<Time>,
+    /// The leader that others name, and since when it has not answered.
+    unanswered: Option<(Peer, Time)>,
 }
 
 impl Joining {
@@ -40,6 +44,7 @@ impl Joining {
             next_round: Time::default(),
             retry: FIRST_RETRY,
             admitted_in: None,
+            unanswered: None,
         }
     }
 
@@ -71,21 +76,25 @@ impl Joining {
         }
     }
 
-    /// A join answers the leader's own referral, so it shows that the two can reach each other.
+    /// A join answers the leader's own referral, so it shows that the two can reach each other. Failing that, it
+    /// answers the voters'.
     pub fn handle_referral(
         &mut self,
+        now: Time,
         from: Peer,
         leader: Option<Peer>,
         known_as: Option<Incarnation>,
         outbox: &mut Outbox,
     ) {
-        match leader {
-            Some(leader) if leader == from => {
-                outbox.send(from.address, Body::Join { info: Box::new(self.info.clone()), replaces: known_as });
+        let Some(leader) = leader else { return };
+        self.unanswered.take_if(|(earlier, _)| *earlier != leader || from == leader);
+        if from != leader {
+            self.knock(leader.address, outbox);
+            if now - self.unanswered.get_or_insert((leader, now)).1 < DETOUR_AFTER {
+                return;
             }
-            Some(leader) => self.knock(leader.address, outbox),
-            None => {}
         }
+        outbox.send(from.address, Body::Join { info: Box::new(self.info.clone()), replaces: known_as });
     }
 
     pub fn poll(&mut self, now: Time, state: Option<&State>, outbox: &mut Outbox) {

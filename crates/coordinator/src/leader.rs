@@ -10,6 +10,7 @@ use upwell_protocol::{
     Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, ShardId, Time, Timeouts, View, earliest,
 };
 
+use crate::go_betweens::GoBetweens;
 use crate::plan::{self, Draft, Evictions, Offer, Offers};
 use crate::{delays::Delays, inquest::Inquest, outbox::Outbox, petitions, slow_copies::SlowCopies, topology};
 
@@ -22,6 +23,7 @@ pub(crate) struct Leader {
     me: Peer,
     timeouts: Timeouts,
     inquest: Inquest,
+    go_betweens: GoBetweens,
     slow_copies: SlowCopies,
     joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
     withdrawals: Vec<(Peer, Duty)>,
@@ -45,6 +47,7 @@ impl Leader {
             me,
             timeouts,
             inquest,
+            go_betweens: GoBetweens::default(),
             slow_copies: SlowCopies::default(),
             joins: BTreeMap::new(),
             withdrawals: Vec::new(),
@@ -74,6 +77,11 @@ impl Leader {
                 self.has_news = true;
             }
         }
+    }
+
+    /// Whether what `from` has brought counts as the node's own word.
+    pub fn hears(&mut self, now: Time, node: Peer, from: Peer, council: &Council) -> bool {
+        from == node || self.go_betweens.note(now, node, from, council, self.me)
     }
 
     pub fn joining(&self) -> usize {

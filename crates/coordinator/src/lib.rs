@@ -17,6 +17,7 @@ mod courier;
 mod delays;
 mod disk;
 mod genesis;
+mod go_betweens;
 mod inquest;
 mod joining;
 mod leader;

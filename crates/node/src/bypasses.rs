@@ -1,4 +1,4 @@
-//! Ways round broken links. Two nodes that cannot reach each other may both reach the leader, and then neither is dead.
+//! Ways round broken links. Two nodes that cannot reach each other may both reach the voters, and then neither is dead.
 //!
 //! Whoever has waited too long for a peer *doubts* the link. Only then is it probed: directly, and if that brings no
 //! echo, through one third node after another. An echo returns the way that its probe came, so it proves both
@@ -104,8 +104,8 @@ impl Bypasses {
 }
 
 impl Link {
-    /// Backups come first, since each is known to reach one of the two ends. Then come the voters, since the
-    /// leader reaches all that live.
+    /// Backups come first, since each is known to reach one of the two ends. Then come the voters, since
+    /// they reach all that live.
     fn next_relay(&mut self, view: &View, me: NodeId, peer: NodeId) -> Option<Peer> {
         let backups = |node: NodeId| view.shards.get(&node.shard()).into_iter().flat_map(|config| &config.backups);
         let likely = backups(me).chain(backups(peer)).map(|backup| backup.node).chain(view.voters.iter().copied());

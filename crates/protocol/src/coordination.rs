@@ -112,7 +112,8 @@ pub enum Body {
         known_as: Option<Incarnation>,
         members: usize,
     },
-    /// Ignored unless `replaces` is still on record, so a late join from an earlier life changes nothing.
+    /// Ignored unless `replaces` is still on record, so a late join from an earlier life changes nothing. A voter
+    /// passes it on to the leader, for a node that cannot reach that itself.
     Join {
         info: Box<NodeInfo>,
         replaces: Option<Incarnation>,
@@ -127,6 +128,12 @@ pub enum Body {
     },
     Ping,
     Pong,
+    /// A ping by way of a voter, for a suspect that the leader cannot reach. It returns the way that it came.
+    Detour {
+        leader: Peer,
+        suspect: Peer,
+        is_answered: bool,
+    },
     /// For the leader. Anyone else passes it on, unless it has been `forwarded` already.
     Request {
         request: Request,

@@ -132,6 +132,14 @@ impl Reviser<'_> {
     fn evict(&mut self, shard: ShardId, config: &mut ShardConfig, copy: Peer) {
         if config.backups.contains(&copy) || config.learners.contains(&copy) {
             self.evictions.record(self.now, shard, copy);
+            // It may be just this stand-in that the home node cannot reach, so the next has its turn.
+            if copy.node == shard.home()
+                && config.learners.contains(&copy)
+                && let Some(primary) = config.primary.filter(|_| !config.backups.is_empty())
+            {
+                config.backups.push(primary);
+                config.primary = Some(config.backups.remove(0));
+            }
             config.learners.retain(|learner| *learner != copy);
             let is_last_steady = self.placement.is_steady(copy.node) && self.steady_copies(config) == 1;
             let must_stay = is_last_steady && self.placement.has_steady_candidate(shard, config, self.evictions);

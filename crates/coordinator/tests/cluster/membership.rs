@@ -101,6 +101,31 @@ fn no_broken_link_causes_lasting_churn() {
 }
 
 #[test]
+fn a_node_that_cannot_reach_the_leader_stays_a_member_and_can_become_one_again() {
+    for (size, victim) in [3, 4, 7].into_iter().flat_map(|size| (1..size).map(move |victim| (size, victim))) {
+        let mut cluster = Cluster::of(size, 4);
+        cluster.cuts.extend([(0, victim), (victim, 0)]);
+        cluster.run_for(ms(20_000));
+        assert!(cluster.leader() == 0 && cluster.is_listed(victim) && expulsions(&cluster) == 0);
+        cluster.kill(victim);
+        cluster.settle();
+        cluster.restart(victim);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_node_that_reaches_only_one_voter_of_five_is_declared_dead() {
+    let mut cluster = Cluster::of(5, 4).grown_to(7);
+    cluster.isolate(6);
+    cluster.cuts.retain(|cut| ![(3, 6), (6, 3)].contains(cut));
+    cluster.run_until(|cluster| !cluster.is_listed(6));
+    let version = cluster.view().version;
+    cluster.run_for(ms(20_000));
+    assert!(!cluster.is_listed(6) && cluster.view().version < version + 5);
+}
+
+#[test]
 fn a_node_that_can_send_but_not_hear_is_declared_dead() {
     for victim in [0, 6] {
         let mut cluster = Cluster::of(7, 5);
@@ -213,7 +238,7 @@ fn no_broken_link_stops_a_recovery() {
                 let mut cluster = Cluster::of(size, 8);
                 cluster.cuts.extend([(a, b), (b, a)]);
                 restarted.iter().for_each(|index| cluster.restart(*index));
-                cluster.run_until(|cluster| restarted.iter().any(|index| cluster.is_listed(*index)));
+                cluster.settle();
             }
         }
     }

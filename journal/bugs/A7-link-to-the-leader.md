@@ -1,0 +1,20 @@
+# A7: one broken link stopped a driver for as long as it lasted
+
+**How it showed.** The link broke between the leader and a driver's machine. That node was declared dead, and its shard went to the leader.
+The driver got nothing done for 48 s, though five other nodes were in reach.
+
+**Cause.** The leader alone judged who is alive, and joining took a round trip with it. Only letters and blobs went round a broken link.
+
+**Fix.**
+- A suspect that is slow to answer is also pinged through the other voters. An answer through half of them acquits it
+  (`coordinator/src/go_betweens.rs`). That also spares a living node when it is the leader's own dials that are slow: see [N1](N1-jammed-leader.md).
+- A node that the leader has not answered for a second asks to join through the voters, and half of them are enough again.
+- A stand-in that gives up on a shard's home node hands the shard to a backup, which may reach it.
+
+**Tests.** `durability/broken_link_to_leader_stops_driver.py`, and `a_node_that_cannot_reach_the_leader…` in the coordinator.
+
+**Cost.** Up to four more messages with each ping of a silent node. A shard whose home is slow to catch up changes hands at each eviction.
+Neither is measured. There is a new message.
+
+**Left.** A driver reaches its shard's primary only directly. If its machine has no node, or that node is down, a broken link to that primary
+still holds it up. A new node that knows no voter but the leader must reach the leader.
