@@ -16,6 +16,7 @@ mod context;
 mod fault;
 mod nemesis;
 mod oracle;
+mod outage;
 mod rng;
 mod run;
 mod setup;
@@ -31,6 +32,7 @@ pub use cluster::{Bottleneck, Congestion, Cut, Damage, Noise, address_of, host_a
 pub use context::{Activity, DriverId, HostId};
 pub use fault::{Death, Fault};
 pub use oracle::{Oracle, Promise, Violation};
+pub use outage::run_outage;
 pub use rng::{Rng, mix};
 pub use run::{Report, run_ahead, run_dense, run_in_memory, run_panics, run_seed, run_seeds};
 pub use setup::{Costs, Setup};

@@ -4,7 +4,7 @@ use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
 
 use clap::{Parser, ValueEnum};
 use upwell_sim::{
-    Detail, Report, run_ahead, run_broken_links, run_dense, run_in_memory, run_panics, run_seed, run_seeds,
+    Detail, Report, run_ahead, run_broken_links, run_dense, run_in_memory, run_outage, run_panics, run_seed, run_seeds,
 };
 
 /// Runs simulated clusters through random faults, and checks every promise.
@@ -34,6 +34,9 @@ struct Options {
     /// Let most programs run ahead of the log.
     #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory"])]
     run_ahead: bool,
+    /// In place of the usual faults, cut all power. A machine never returns, or a disk is old, or both.
+    #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory", "run_ahead"])]
+    outage: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -69,9 +72,12 @@ fn tell(seed: u64, level: Level, run: fn(u64, Detail) -> Report) -> bool {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, trace, threads, broken_links, dense, panics, memory, run_ahead: is_ahead } = Options::parse();
+    let Options { seeds, trace, threads, broken_links, dense, panics, memory, run_ahead: is_ahead, outage } =
+        Options::parse();
     let run = if broken_links {
         run_broken_links
+    } else if outage {
+        run_outage
     } else if panics {
         run_panics
     } else if memory {

@@ -4,7 +4,8 @@ use std::thread;
 
 use upwell_protocol::Failure;
 use upwell_sim::{
-    Detail, Report, run_ahead, run_broken_links, run_catastrophe, run_in_memory, run_panics, run_seed, run_seeds,
+    Detail, Report, run_ahead, run_broken_links, run_catastrophe, run_in_memory, run_outage, run_panics, run_seed,
+    run_seeds,
 };
 
 #[test]
@@ -74,4 +75,15 @@ fn all_work_finishes_while_links_stay_broken() {
         let Report { verdict, simulation, .. } = run_broken_links(seed, Detail::Faults);
         verdict.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", simulation.trace().story()));
     }
+}
+
+#[test]
+fn after_a_power_cut_all_work_finishes_though_a_machine_never_returns_or_a_disk_is_old() {
+    let mut runs_with_forks = 0;
+    for seed in 0..150 {
+        let Report { verdict, simulation, .. } = run_outage(seed, Detail::Faults);
+        verdict.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", simulation.trace().story()));
+        runs_with_forks += usize::from(simulation.trace().story().contains("sets its data aside"));
+    }
+    assert!(runs_with_forks > 15, "only {runs_with_forks} runs had a founder go on from its first disk");
 }

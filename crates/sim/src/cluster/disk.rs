@@ -15,6 +15,8 @@ pub enum Damage {
     Emptied,
     /// It is swapped for the copy that was last taken of it.
     Old,
+    /// The same, for a founder that is then started as it first was, with no contacts.
+    First,
     FlippedBits,
     /// One byte goes bad, this far into the log.
     InLog {

@@ -30,6 +30,7 @@ pub struct Host {
     /// The node is not part of the cluster: it has yet to join, or it is gone for good.
     pub absent: bool,
     powered: bool,
+    has_contacts: bool,
     lives: u32,
     /// How long the node stays away, if this life has been told to drain.
     leave: Option<Duration>,
@@ -54,6 +55,7 @@ impl Host {
             process: None,
             absent: id >= setup.machines.len() - setup.latecomers,
             powered: true,
+            has_contacts: true,
             lives: 0,
             leave: None,
             incarnations: Vec::new(),
@@ -123,7 +125,7 @@ impl Host {
         let config = Config {
             info: NodeInfo { peer, machine, rack: None, labels, resources },
             found: (self.id == 0 && self.lives == 1).then_some(self.charter),
-            contacts: self.others().take(MAX_CONTACTS).map(address_of).collect(),
+            contacts: self.others().filter(|_| self.has_contacts).take(MAX_CONTACTS).map(address_of).collect(),
             seed: cx.rng.word(),
             limits: self.limits,
             replays_go_first: true,
@@ -300,6 +302,7 @@ impl Host {
         match damage {
             Damage::Emptied => self.disk = Disk::default(),
             Damage::Old => self.disk = self.old_disk.clone(),
+            Damage::First => (self.disk, self.has_contacts) = (self.old_disk.clone(), false),
             Damage::FlippedBits => self.disk.flip_bits(&mut cx.rng),
             Damage::InLog { percent } => self.disk.spoil_log(percent),
         }
