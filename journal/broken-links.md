@@ -50,9 +50,9 @@ Now none of seeds 0..5000 fails: `cargo run --release -p upwell-sim -- --broken-
 
 ## What is left
 
-- Coordination is not bypassed. Voters that cannot form a majority over direct links decide nothing, as with three nodes, one link
-  broken and the third node restarted. Nodes that the leader cannot reach may be declared dead, and if they hold every copy of a
-  shard it waits for the links. The sweep avoids the first case, and mends its links early in the second.
+- Raft is not bypassed, but [a recovery](bugs/U6-broken-link-and-restart.md) and [the leader's checks](bugs/A7-link-to-the-leader.md) now are.
+  Nodes that reach neither the leader nor half of the other voters are declared dead, and if they hold every copy of a shard it waits
+  for the links. The sweep mends its links early in that case.
 - Reports of load are not acknowledged, so they raise no doubt. A node that reaches neither of its global schedulers, and has no other
   dealings with them, is given no overflow, and a job that only it could run waits.
 - `upwell status` and `upwell explain` do not show a bypass. Only the warning does.

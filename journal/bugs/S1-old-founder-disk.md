@@ -15,7 +15,7 @@ Its empty log of epoch 2 then beat the full ones of epoch 1, and after ten such 
 - A follower takes entries only from its primary's incarnation, and a shard takes no letters from one that its view does not list.
 
 **Tests.** `cluster/old_founder_disk_erases_shard.py`; `a_founder_that_has_gone_on_from_its_first_disk…` and `a_fork_is_known_as_one…` in
-the coordinator.
+the coordinator; the simulator's `--outage`.
 
 **Cost.** Up to eleven bytes in each coordination message, and about as many in the state for each recovery. The coordinator's file and
 messages have changed.
@@ -24,4 +24,5 @@ messages have changed.
 would have changed the log's format, and still needed a rule for which state wins.
 
 **Left.** A founder on its first disk that hears from nobody cannot know that it is old. If a new machine joins it meanwhile, the two
-answer as an empty cluster until they meet a node of the true one.
+answer as an empty cluster until they meet a node of the true one. Drivers and commands still take the view with the highest version, so
+one that has seen a fork which had overtaken must be started again.

@@ -12,11 +12,12 @@ one old disk, which takes fewer.
 - A shard goes on from two sound offers, 3 s after the last, or from one copy that has not restarted.
 - Nodes come back one by one, and each used to shorten the list of last copies, until it named only the missing node and one other. So
   when a copy has restarted unnoticed, or all voters have, the backups must be proven again before the shard saves. Until then the list stays.
-- Where that is not enough, `upwell forget NODE` says that the node is gone, and needs no view. A majority of the voters then goes on, and
+- Where that is not enough, `upwell forget NODE` says that the node is gone, and needs no view. Half of the voters then go on, and
   a shard goes on from any one copy.
 
 **Tests.** `cluster/power_cut_one_machine_gone.py` and `power_cut_one_copy_gone.py`; `after_a_power_cut_every_shard_goes_on…` and its
-neighbours in the coordinator. The models of recovery and of replication have the new rules, and check them with a bad disk.
+neighbours in the coordinator. The simulator's `--outage` loses a machine in a power cut, with or without an old disk
+elsewhere. The models of recovery and of replication have the new rules, and check them with a bad disk.
 
 **Cost.** A sync for each promise, and one more view before a shard saves after such a restart (not measured). The coordinator's file and
 messages have changed. Accepting no longer depends on which incarnation promised, so that rule and its tests are gone.
@@ -24,4 +25,4 @@ messages have changed. Accepting no longer depends on which incarnation promised
 **A first attempt** took two offers as enough and did no more. It failed even with five nodes, for the shortened list.
 
 **Left.** Two voters of three, and a shard with `memory` durability, need `upwell forget`: one of two disks may be old, and what was only
-mirrored may be on the third. One voter of two needs a node with the other's `--id`.
+mirrored may be on the third. The model does not cover exactly half of the voters going on.

@@ -26,7 +26,7 @@ pub enum Error {
     #[error("no node of the cluster answers with a view of it; `upwell status` shows what is down")]
     NoView,
     #[error(
-        "the cluster cannot go on without node {0}, since no majority of its voters is there. Start the others, or \
+        "the cluster cannot go on without node {0}, since fewer than half of its voters are there. Start the others, or \
          start a node with an empty folder and `--id {0}` in its place"
     )]
     TooFewVoters(NodeId),

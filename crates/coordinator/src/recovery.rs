@@ -188,7 +188,9 @@ impl Recovery {
     pub fn poll(&mut self, now: Time, contacts_agree: bool, ledger: &mut Ledger, outbox: &mut Outbox) {
         let Some(state) = ledger.state().cloned() else { return };
         self.note_sender(now, self.info.peer, state.position());
-        let is_sure = self.holders.len() > 1 || (contacts_agree && now - self.started >= LONE_GRACE);
+        // A voter that is alone because the other was forgotten still has that one among its contacts.
+        let is_unopposed = contacts_agree || state.view.members.len() > 1;
+        let is_sure = self.holders.len() > 1 || (is_unopposed && now - self.started >= LONE_GRACE);
         if !is_sure || !self.is_stranded(now) {
             (self.next_check, self.quorum_since) = (None, None);
             return;
@@ -231,17 +233,19 @@ impl Recovery {
         }
     }
 
+    /// Whoever is gone, it meets every majority.
     fn quorum(&self) -> usize {
         let expected = self.holders.iter().filter(|holder| !holder.is_gone).count();
-        expected.clamp(self.council.majority(), self.safe_quorum)
+        expected.clamp(self.holders.len() + 1 - self.council.majority(), self.safe_quorum)
     }
 
     /// If so, returns the nodes that are stranded too. They are a quorum, and the rest have been given time to turn up.
     fn may_convene(&mut self, now: Time) -> Option<Vec<Peer>> {
         let answer = |holder: &Holder| holder.stranded.filter(|(at, _)| now - *at < self.timeouts.failure);
         let present: Vec<_> = self.holders.iter().filter(|holder| answer(holder).is_some()).map(Holder::peer).collect();
-        // While all of them have their seats, an election does as well.
-        let is_needed = self.holders.iter().filter_map(answer).any(|(_, is_seated)| !is_seated);
+        // While all of them have their seats, an election does as well, if they are a majority.
+        let has_lost_seats = self.holders.iter().filter_map(answer).any(|(_, is_seated)| !is_seated);
+        let is_needed = has_lost_seats || present.len() < self.council.majority();
         self.quorum_since = (is_needed && present.len() >= self.quorum()).then(|| self.quorum_since.unwrap_or(now));
         let has_waited = now - self.quorum_since? >= self.timeouts.failure || present.len() == self.holders.len();
         (has_waited && now >= self.paused_until).then_some(present)

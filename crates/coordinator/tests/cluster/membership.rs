@@ -202,8 +202,8 @@ fn voters_that_share_a_machine_count_as_one_disk() {
 }
 
 #[test]
-fn a_majority_goes_on_once_an_operator_says_that_the_rest_are_gone() {
-    for (size, left) in [(3, 2), (5, 3)] {
+fn half_of_the_voters_go_on_once_an_operator_says_that_the_rest_are_gone() {
+    for (size, left) in [(3, 2), (4, 2), (5, 3)] {
         let mut cluster = Cluster::of(size, 8);
         let version = cluster.view().version;
         (0..size).for_each(|index| cluster.kill(index));
@@ -216,6 +216,30 @@ fn a_majority_goes_on_once_an_operator_says_that_the_rest_are_gone() {
         }
         cluster.run_until(|cluster| (0..size).all(|index| cluster.is_listed(index) == (index < left)));
     }
+}
+
+#[test]
+fn the_last_of_two_voters_takes_a_third_node_back_once_the_other_is_forgotten() {
+    let mut cluster = Cluster::of(3, 8);
+    cluster.kill(2);
+    cluster.settle();
+    cluster.kill(1);
+    cluster.restart(2);
+    cluster.run_for(ms(10_000));
+    assert!(!cluster.is_listed(2));
+    cluster.forget(0, 1);
+    cluster.settle();
+}
+
+#[test]
+fn a_voter_that_is_left_alone_by_an_operator_can_restart() {
+    let mut cluster = Cluster::of(2, 8);
+    cluster.kill(1);
+    cluster.run_for(ms(5000));
+    cluster.forget(0, 1);
+    cluster.run_until(|cluster| !cluster.is_listed(1));
+    cluster.restart(0);
+    cluster.run_until(|cluster| cluster.is_listed(0));
 }
 
 #[test]
