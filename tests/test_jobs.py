@@ -80,7 +80,7 @@ def test_a_job_outlives_the_node_that_it_was_submitted_at_and_the_one_that_it_ra
         total = Sum.remote()
         for number in range(10):
             upwell.get(total.add.remote(square.remote(number)))
-        with open(folder / "hosts", "a") as hosts:
+        with upwell.unrecorded(), open(folder / "hosts", "a") as hosts:
             print(upwell.get_runtime_context().get_node_id(), file=hosts)
         while not (folder / "gate").exists():
             time.sleep(0.005)

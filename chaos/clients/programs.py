@@ -86,7 +86,9 @@ def tree(name, size, depth):
 
 
 @functools.cache
+@upwell.unrecorded()
 def diary(folder: Path) -> record.Writer:
+    """The checker must hear what each attempt sees, replays too."""
     return record.Writer(folder, f"worker-{noise()}")
 
 

@@ -390,9 +390,23 @@ class Recorder:
         """Whether the call that is ending has read any input, or may have by way of C since this was last true."""
 
     @staticmethod
-    def save() -> None:
-        """Waits until the step's inputs so far would outlive its machine. A crash of its worker may still drop them."""
+    def save(*, waits: bool = True) -> None:
+        """Sends the step's inputs so far to the log, and `waits` until they would outlive its machine."""
 
+    @staticmethod
+    def is_durable() -> bool:
+        """Whether the log outlives this machine."""
+
+    @staticmethod
+    def room_bytes() -> int:
+        """The size of the largest input that `keep` would take now."""
+
+    @staticmethod
+    def keep(content: bytes) -> str | None:
+        """Has the object store keep a large input for a replay. Returns its name, to be recorded, if there is room."""
+
+    @staticmethod
+    def fetch(kept: str) -> bytes | None: ...
     @staticmethod
     def usage() -> tuple[int, bool] | None:
         """How many bytes are yet to be logged, and whether there is a gap. None if the step has read nothing."""

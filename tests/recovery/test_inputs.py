@@ -399,7 +399,7 @@ class Reader:
 
 
 @pytest.mark.parametrize("ballast_bytes", [0, 40_000_000])
-def test_what_an_actor_read_by_way_of_c_is_checkpointed_or_else_warned_of(testbed, ballast_bytes):
+def test_what_an_actor_read_by_way_of_c_is_checkpointed(testbed, ballast_bytes):
     path = os.path.join(testbed.cluster.directory, "database")
     database = sqlite3.connect(path, isolation_level=None)
     database.execute("create table rows as select 1")
@@ -407,8 +407,7 @@ def test_what_an_actor_read_by_way_of_c_is_checkpointed_or_else_warned_of(testbe
     upwell.get([reader.add_rows.remote(path) for _ in range(20)])
     database.execute("insert into rows values (2)")
     testbed.kill_node_of("Reader")
-    if upwell.get(reader.read.remote()) != 20:
-        assert ballast_bytes and "add_rows" in testbed.warnings()[0]
+    assert upwell.get(reader.read.remote()) == 20
 
 
 def append(path, text):
@@ -450,13 +449,27 @@ def test_a_task_that_follows_a_log_reads_it_as_before_and_then_goes_on(testbed, 
     assert not testbed.warnings()
 
 
-def test_a_followed_log_that_has_been_replaced_is_named(testbed):
-    path, _, follower = start_following(testbed, "r")
-    path.unlink()
-    path.write_text("7\n")
-    testbed.kill_node_of("follow")
-    until(lambda: any(str(path) in warning for warning in testbed.warnings()))
-    upwell.cancel(follower, force=True)
+def test_a_followed_log_that_has_been_replaced_is_replayed_as_it_was(testbed):
+    path = pathlib.Path(testbed.cluster.directory, "telemetry")
+    path.write_text("0\n")
+
+    def program(sink):
+        lines = []
+        with path.open() as file:
+            while len(lines) < 3:
+                if line := file.readline():
+                    lines.append(line)
+                    upwell.get(sink.add.remote(line))
+                    with upwell.unrecorded():
+                        append(path, f"{len(lines)}\n")
+        return lines
+
+    def replace():
+        path.with_name("other").write_text("7\n")
+        path.with_name("other").replace(path)
+
+    returned, sent = run_through_a_death(testbed, 3, program, meanwhile=replace)
+    assert returned == sent == ["0\n", "1\n", "2\n"]
 
 
 def test_a_file_that_grew_after_it_was_read_is_replayed_as_it_was(testbed):
@@ -473,14 +486,32 @@ def test_a_file_that_grew_after_it_was_read_is_replayed_as_it_was(testbed):
     assert [returned] == sent == [[["a\n", "b"], "", b"a\nb"]]
 
 
-def test_a_large_file_that_has_changed_is_named(testbed):
+@pytest.mark.parametrize("read", [pathlib.Path.read_bytes, np.fromfile, lambda path: b"".join(path.open("rb"))])
+def test_a_large_file_that_has_changed_is_replayed_as_it_was(testbed, read):
     path = pathlib.Path(testbed.cluster.directory, "weights")
     path.write_bytes(bytes(3_000_000))
 
     def program(sink):
+        upwell.get(sink.add.remote(ones := bytes(read(path)).count(b"1")))
+        return ones
+
+    assert run_through_a_death(testbed, 1, program, meanwhile=lambda: path.write_bytes(b"1" * 3_000_000)) == (0, [0])
+
+
+def test_a_file_that_is_too_large_to_keep_is_named_if_it_has_changed(testbed):
+    path = pathlib.Path(testbed.cluster.directory, "weights")
+    with path.open("wb") as file:
+        file.truncate(300_000_000)
+
+    def program(sink):
         upwell.get(sink.add.remote(len(path.read_bytes())))
 
-    run_through_a_death(testbed, 1, program, meanwhile=lambda: path.write_bytes(b"1" * 3_000_000))
+    def change():
+        with path.open("r+b") as file:
+            file.seek(123_456_789)
+            file.write(b"1")
+
+    run_through_a_death(testbed, 1, program, meanwhile=change)
     assert str(path) in until(testbed.warnings)[0]
 
 
@@ -665,12 +696,10 @@ def test_a_call_that_leaves_a_marker_and_crashes_finds_it_on_its_next_attempt(te
             return datetime.datetime.now
 
     assert upwell.get(Flaky.remote().call.remote()) == datetime.datetime.now
-    (warning,) = until(testbed.warnings)
-    assert "Flaky.call" in warning and str(marker) in warning
 
 
 @pytest.mark.parametrize("is_edited", [False, True])
-def test_a_file_that_is_updated_in_place_gets_the_later_writes_or_is_named(testbed, is_edited):
+def test_a_file_that_is_updated_in_place_gets_the_later_writes(testbed, is_edited):
     folder = pathlib.Path(testbed.cluster.directory)
     (folder / "scores").write_text("....")
 
@@ -691,10 +720,7 @@ def test_a_file_that_is_updated_in_place_gets_the_later_writes_or_is_named(testb
     testbed.kill_node_of("interrupted")
     (folder / "killed").touch()
     upwell.get([sink.open.remote(), ref])
-    if is_edited:
-        assert str(folder / "scores") in until(testbed.warnings)[0]
-    else:
-        assert (folder / "scores").read_text() == "ab.."
+    assert (folder / "scores").read_text() == ("ab.!" if is_edited else "ab..")
 
 
 def test_a_thread_may_learn_where_it_runs_while_others_send_values(testbed):
@@ -825,17 +851,13 @@ def test_a_rerun_follows_a_link_to_where_it_led_before_the_call_moved_it(testbed
 
 
 @pytest.mark.parametrize("takes_node", [True, False])
-def test_a_call_writes_no_second_file_under_a_new_name_unless_it_is_warned_of(testbed, takes_node):
+def test_a_call_writes_no_second_file_under_a_new_name(testbed, takes_node):
     def spill(folder):
         (folder / uuid.uuid4().hex).write_text("block")
         return folder
 
     folder = cut_short(testbed, spill, testbed.kill_node_of if takes_node else testbed.kill_worker_of)
-    if takes_node:
-        assert len(os.listdir(folder)) == 1 and not testbed.warnings()
-    else:
-        (warning,) = until(testbed.warnings)
-        assert "Clerk.call" in warning and str(folder) in warning
+    assert len(os.listdir(folder)) == 1 and not testbed.warnings()
 
 
 def test_a_worker_that_dies_after_a_call_has_followed_its_change_is_not_warned_of(testbed):

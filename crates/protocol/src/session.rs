@@ -209,6 +209,8 @@ pub enum PutKind {
     Arguments,
     /// Its process will go on using it whether or not it was refused, so it is not refused if it is inline.
     Code,
+    /// Something large that the step `within` has read. Its inputs name it, and it has no place in its history.
+    Input,
 }
 
 impl Op {

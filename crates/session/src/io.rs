@@ -89,6 +89,11 @@ pub trait RecordedInputs: Default {
         Vec::new()
     }
 
+    /// The puts that must go ahead of the step's next piece, which names them.
+    fn take_contents(&mut self, _step: TaskId) -> Vec<(Op, Staged)> {
+        Vec::new()
+    }
+
     fn forget(&mut self, _step: TaskId) {}
 }
 

@@ -176,8 +176,15 @@ impl<I: RecordedInputs> Session<I> {
     /// Inputs enter the log ahead of all that may depend on them, so they need no save of their own.
     fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
         for (step, piece) in self.inputs.take_ahead_of(within, || self.work.branch_of(within), op) {
+            self.send_contents(step);
             let inputs = Op::Inputs { piece, is_provisional: false };
             self.requests.send(&mut self.outputs, Some(step), false, inputs, Vec::new());
+        }
+    }
+
+    pub fn send_contents(&mut self, step: TaskId) {
+        for (put, blob) in self.inputs.take_contents(step) {
+            self.requests.send(&mut self.outputs, Some(step), false, put, vec![blob]);
         }
     }
 

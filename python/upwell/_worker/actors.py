@@ -226,7 +226,7 @@ class HostedActor:
 
     def _watch_replies(self) -> None:
         self.watch = self.checkpointer.watch(self._instance)
-        if self.watch and (self.overlap or not self.watch.is_worth(self.checkpointer.size_bytes)):
+        if self.watch and self.overlap:
             if self.watch.written_maps:
                 self._warn("maps", checkpoints.explain_map(self.watch.written_maps[0]))
             self._has_unwatched_database, self.watch = bool(self.watch.databases), None

@@ -28,7 +28,6 @@ from upwell._recording import told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, randomness
 from upwell._worker.actors import HostedActor
-from upwell._worker.inputs import crash_notes
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -219,8 +218,6 @@ class Worker:
             if self._snapshots.is_in_use:
                 self._snapshots.end_task(run)
             told.clear()
-        if crash_notes.watched:
-            crash_notes.end_step(run)
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None

@@ -1,4 +1,4 @@
-# Bug O3: open.
+# Bug O3: fixed.
 """A task logs 50 steps to a file and raises. The user runs the `upwell replay` that the error suggests, and the log
 is now empty. It should still have its 50 lines."""
 

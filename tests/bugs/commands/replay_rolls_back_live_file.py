@@ -1,4 +1,4 @@
-# Bug O3: open.
+# Bug O3: fixed.
 """An actor saves its table after each call. One call fails, the run goes on, and the user replays the failure. The
 replay puts the table of that moment over the final one, on the same machine or a shared disk. The final table should
 stay."""

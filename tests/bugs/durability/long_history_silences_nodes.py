@@ -1,4 +1,4 @@
-# Bug U5: open.
+# Bug U5: fixed.
 # It runs alone.
 # It times nodes, and needs about 7 GB.
 """A task reads 600 files of 1 MB, and reports each to an actor. Then its node dies. Moving its history stalls the

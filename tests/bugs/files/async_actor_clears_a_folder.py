@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A tiny async actor empties a folder, and answers. Tasks then fill the folder. The actor's node dies, and its
 answered call empties the folder again. Right: the 10 files are still there."""
 

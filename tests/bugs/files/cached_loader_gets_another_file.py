@@ -1,4 +1,4 @@
-# Bug F4: open.
+# Bug F4: fixed.
 """A task loads robots' settings through a cached function. Its worker has the first robot's already, so only the
 second's file is read. The replay, in a fresh worker, is given that content for the first robot's file. Right: each
 robot has its own mass."""

@@ -1,4 +1,4 @@
-# Bug F4: open.
+# Bug F4: fixed.
 """A task asks a command, a server and the file system about each scene, through a cached function. Its worker knows
 the first scene already. The replay, in a fresh worker, is given the second scene's three answers for the first.
 Right: each has its own."""

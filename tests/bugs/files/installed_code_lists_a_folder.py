@@ -1,4 +1,4 @@
-# Bug F5: open.
+# Bug F5: fixed.
 """A task drains an inbox with a helper from the user's own package, which is installed. The helper's `listdir` is
 not recorded, as it would be in a checkout, so the replay sees only what is left. Right: the task returns all 10
 messages, and the actor has each once."""

@@ -1,4 +1,4 @@
-# Bug F6: open.
+# Bug F6: fixed.
 """An actor with 16 MB of state counts visits in a memory map. All its calls are answered, and then its node dies.
 The replay counts them again. Right: 20 calls make a count of 20."""
 

@@ -1,4 +1,4 @@
-# Bug F5: open.
+# Bug F5: fixed.
 """An actor with 24 MB of state adds up a 2 MB table, and answers. The table is then replaced by one that differs in
 one cell, and the node dies. The replay reads the new one, and its samples miss the change. No warning. Right: the
 total is that of the table it was given."""

@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """An actor with 8 MB of state rotates a file, and goes on writing. All its calls are answered, and then its node
 dies. The replay moves the new file over the old one. Right: both files hold what they held before the failure."""
 

@@ -1,4 +1,4 @@
-# Bug F8: open.
+# Bug F8: fixed.
 """No fault. A task reads 600 files of 900 kB, and sends an actor one number for each. Every node keeps all those
 bytes in its own memory, outside the object store. Right: the nodes grow by far less than was read. The control's
 files are of 1.1 MB."""

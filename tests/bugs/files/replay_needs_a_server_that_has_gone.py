@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task fetches its plan from a server, which is later shut down. The plan is in the log, but the replay connects
 again before it looks there, and the task fails. Right: it finishes, as it would have without the failure."""
 

@@ -1,4 +1,4 @@
-# Bug F5: open.
+# Bug F5: fixed.
 """A task passes on each message that exists, and removes it. It is replayed on a machine with another boot ID, as on
 any real cluster. There `exists` is asked afresh, though the rest is replayed. Right: the task returns all 10
 messages, and the actor has each once."""

@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task and the driver guard a counter with a lock file. The task has taken and released it once, and dies while
 the driver holds it. The replay removes the driver's lock, so both are inside at once. Right: all three increments
 count."""

@@ -1,4 +1,4 @@
-# Bug F5: open.
+# Bug F5: fixed.
 """A task lists a folder with os.scandir, and tells an actor of each file. A new file arrives, and the task's node
 dies. The replay lists afresh, and its calls take effect again. Right: the actor hears of each of the 10 files once,
 with or without the new one."""

@@ -1,4 +1,4 @@
-# Bug F7: open.
+# Bug F7: fixed.
 """An actor keeps each episode in a scratch file, which it removes at the episode's end. Its node dies just after a
 call has done so. The checkpoint names that file, so the actor can never be restored. Right: the call is answered,
 and the actor goes on."""

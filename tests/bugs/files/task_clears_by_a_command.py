@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task empties its output folder with a shell command, and has children fill it. The replay runs the command
 again, although its answer is in the log, and their files are gone. Right: all 20 files are there."""
 

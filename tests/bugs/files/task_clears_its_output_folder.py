@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task empties its output folder, and has children fill it. Its node dies. The replay empties the folder again,
 but does not run the children again, so their files are gone for good. Right: all 20 files are there."""
 

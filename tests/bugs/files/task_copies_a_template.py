@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task copies a base model to a working file, which each child trains further. The replay copies the base over the
 trained one. Right: the file has had all 10 rounds."""
 

@@ -1,4 +1,4 @@
-# Bug F2: open.
+# Bug F2: fixed.
 """A task stores its children's results in a memory-mapped array. The replay is given a map of a private copy of the
 file, so nothing that it stores from then on reaches the disk. No warning. Right: all 20 rows are in the file."""
 

@@ -1,4 +1,4 @@
-# Bug F3: open.
+# Bug F3: fixed.
 """A task reads 400 files and moves each to "done". Its node dies after 300. Only the first 256 moves were saved, so
 the re-run raises FileNotFoundError. Right: it returns the sum of all 400."""
 

@@ -1,4 +1,4 @@
-# Bug F3: open.
+# Bug F3: fixed.
 """A task loads a model, trains it for one round and saves it to the same file. Its node dies before it returns.
 Nothing was logged, so the re-run loads what it had saved. No warning. Right: 1 round, as an actor's call would give."""
 

@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task saves a new model with torch.save, which writes from C++, and each child trains that file further. The
 replay saves the new model over the trained one. No warning. Right: the file has had all 6 rounds."""
 

@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task writes a file into a staging folder, which a child then renames. The replay opens the file for writing
 again, finds no folder, and the task fails. Right: it finishes, and the file is where the child put it."""
 

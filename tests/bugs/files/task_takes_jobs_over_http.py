@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task takes jobs from an HTTP queue, and hands each to an actor. The replay sends each POST again, and throws the
 new job away for the recorded one. Right: all 20 jobs reach the actor, once each."""
 

@@ -1,4 +1,4 @@
-# Bug F5: open.
+# Bug F5: fixed.
 """A task loads 2 MB of weights, has a child train them for a round, and saves them, ten times over. A file of that
 size is not recorded, so the replay begins from round 6's weights. Right: 10 rounds, as with a file of under 1 MB."""
 

@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task begins a table with open(path, "w"), and children append its rows. The replay truncates the table, and the
 rows of the children that had finished are gone. Right: every row is there, at least once."""
 

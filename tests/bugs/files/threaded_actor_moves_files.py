@@ -1,4 +1,4 @@
-# Bug F3: open.
+# Bug F3: fixed.
 """A call of an actor with max_concurrency=2 reads each file of an inbox and moves it to "done". Its node dies half
 way. Nothing was saved ahead of the moves, so the files that were moved are never counted. No warning. Right: all 10,
 as for an actor without threads."""

@@ -1,4 +1,4 @@
-# Bug F4: open.
+# Bug F4: fixed.
 """A task runs a solver with a time limit for each problem, and tells an actor how it went. One run times out. That
 is not recorded, so the replay is given the next problem's answer in its place. Right: the actor hears of each
 problem once, and of none wrongly."""

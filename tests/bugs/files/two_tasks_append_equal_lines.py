@@ -1,4 +1,4 @@
-# Bug F2: open.
+# Bug F2: fixed.
 """Two tasks each append one line for every episode to one file. One's node dies. Its replay takes the other's lines
 for its own, since the bytes are equal, and leaves out lines that it had never written. No warning. Right: at least
 20 lines."""

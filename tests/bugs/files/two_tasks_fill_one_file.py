@@ -1,4 +1,4 @@
-# Bug F2: open.
+# Bug F2: fixed.
 """Two tasks each fill their own half of one file, opened with "r+b". One's node dies. Its replay writes to a private
 copy, which never becomes equal to the real file, so the rest of its half is lost. Right: all 20 bytes are in the
 file."""

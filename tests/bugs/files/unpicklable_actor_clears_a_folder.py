@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """An actor that holds a generator, and so has snapshots in place of pickles, empties a folder and answers. The
 driver then saves files there. The actor's node dies, and its answered call empties the folder again. Right: the 10
 files are still there."""

@@ -1,4 +1,4 @@
-# Bug F2: open.
+# Bug F2: fixed.
 """A task removes old checkpoints with os.walk, and leaves out the folder "best" by pruning `dirs`. Its replay
 ignores the pruning, and removes the best checkpoint too. No warning. Right: that file is still there."""
 

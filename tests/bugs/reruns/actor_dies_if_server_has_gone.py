@@ -1,4 +1,4 @@
-# Bug R8: open.
+# Bug R8: fixed.
 """An actor with 1 MB of state fetches 20 pages from a server, which then stops. After a node kill the replay asks
 again, though it has the answers, and the actor is dead for good. It should come back with its 20 pages."""
 

@@ -1,4 +1,4 @@
-# Bug R8: open.
+# Bug R8: fixed.
 """An actor keeps a helper process that has no state, and asks it for a stamp over a pipe. After a node kill the
 actor is dead for good. It should come back with the 20 stamps that it gave out."""
 

@@ -1,4 +1,4 @@
-# Bug R8: open.
+# Bug R8: fixed.
 """An actor with 8 MB of state inserts rows into a SQLite file, and replies with their IDs. Its node is killed while
 it is idle. The replay inserts rows again and the actor dies. It should come back, and take the next row."""
 

@@ -3,6 +3,7 @@
 //! A step's inputs stay in its worker until it makes an *output*: a submission, an item, an actor's reply. They then go
 //! into the log just ahead of that. So a task that only computes its result logs none.
 
+mod contents;
 mod pace;
 mod recorder;
 pub mod stint;
@@ -15,8 +16,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use upwell_protocol::session::{Branch, Op};
 use upwell_protocol::{Map, TaskId, codec};
-use upwell_session::RecordedInputs;
+use upwell_session::{RecordedInputs, Staged};
 
+use self::contents::Contents;
 pub use self::recorder::{OwnTape, Recorder, Usage};
 pub use self::tape::Site;
 use self::tape::{Cursor, Key, Tape};
@@ -44,6 +46,7 @@ pub struct Inputs {
 #[derive(Default)]
 struct StepInputs {
     tape: Tape,
+    contents: Contents,
     /// How much of what it did before it has yet to do again.
     has_history: bool,
     yielded: u32,
@@ -128,6 +131,10 @@ impl RecordedInputs for Inputs {
         pieces
     }
 
+    fn take_contents(&mut self, step: TaskId) -> Vec<(Op, Staged)> {
+        self.steps.get_mut(&step).map(|inputs| inputs.contents.take_unsent()).unwrap_or_default()
+    }
+
     fn forget(&mut self, step: TaskId) {
         if !self.steps.is_empty() && self.steps.remove(&step).is_some_and(|inputs| inputs.is_listed) {
             self.changed.retain(|listed| *listed != step);
@@ -142,6 +149,7 @@ impl Inputs {
         let listed = |counts: &Map<Key, u64>| counts.iter().map(|(key, count)| (*key, *count)).collect();
         let (outputs, started, seeded_at) = (inputs.outputs, listed(&inputs.started), listed(&inputs.seeded_at));
         let cursor = (!inputs.is_behind()).then(|| inputs.tape.cursor())?;
+        inputs.contents.handle_savepoint();
         Some(codec::encode(&Place { cursor, outputs, started, seeded_at }))
     }
 

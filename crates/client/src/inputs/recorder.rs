@@ -7,18 +7,22 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use upwell_protocol::session::{Branch, Op};
-use upwell_protocol::{TaskId, codec};
-use upwell_session::{Confirmation, Context, Made};
+use upwell_protocol::{ObjectId, TaskId, codec};
+use upwell_session::{Confirmation, Context, Made, Urgency};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::tape::{Key, Site, Tape};
 use super::timeline::{Anchor, Clock};
 use super::track::Track;
 use super::{StepInputs, stint};
-use crate::{Error, Host, Session};
+use crate::{Error, Host, Outgoing, Session};
 
 /// A look costs a few microseconds, so calls that follow each other more quickly than this share one.
 const LOOK_GAP: Duration = Duration::from_micros(200);
+/// Small files are only summarised once this much of a tape is unlogged, which leaves room for what must be recorded.
+const MAX_TAPED_BYTES: usize = 32 << 20;
+/// A thread of no step has nothing to hold an object by, so all of its inputs are on its tape.
+const MAX_OWN_INPUT_BYTES: usize = 1 << 20;
 
 thread_local! {
     static IS_PAUSED: Cell<bool> = const { Cell::new(false) };
@@ -187,29 +191,69 @@ impl Recorder<'_> {
         is_due
     }
 
-    /// Saves what the thread's step has read so far, since it is about to change the world by it.
-    pub fn save(self, host: &impl Host) -> Result<(), Error> {
+    /// Saves what the thread has read so far, since it is about to change the world by it, or has just done so.
+    /// Unless it `waits`, that is only sent to the node.
+    pub fn save(self, host: &impl Host, waits: bool) -> Result<(), Error> {
         let author = &self.0.author;
         let mut state = author.exchange.open()?;
-        let Some((step, _)) = state.session.work().reader(author.contexts.get()).filter(|(step, _)| !step.finished)
-        else {
+        let (id, number) = if OwnTape::is_mounted() {
+            // Its tape is among the turns, which go ahead of any request.
+            (state.session.next_id(), Some(state.speak().send(None, false, Op::Flush, Vec::new())))
+        } else {
+            let reader = state.session.work().reader(author.contexts.get());
+            let Some((step, _)) = reader.filter(|(step, _)| !step.finished) else { return Ok(()) };
+            let tape = &mut state.session.inputs.open(step.id).tape;
+            tape.note_save();
+            let (pieces, session) = (tape.take_pieces(), state.speak());
+            session.send_contents(step.id);
+            let send =
+                |piece| session.send(Some(step.id), false, Op::Inputs { piece, is_provisional: true }, Vec::new());
+            (step.id, pieces.into_iter().map(send).max())
+        };
+        let runs_ahead = state.session.program_for(author.contexts.get()).runs_ahead;
+        let Some(number) = number.filter(|_| waits && author.saves && !runs_ahead) else {
+            state.session.write(Urgency::Now);
             return Ok(());
         };
-        let tape = &mut state.session.inputs.open(step.id).tape;
-        tape.note_save();
-        let pieces = tape.take_pieces();
-        let send =
-            |piece| state.speak().send(Some(step.id), false, Op::Inputs { piece, is_provisional: true }, Vec::new());
-        let Some(number) = pieces.into_iter().map(send).max().filter(|_| author.saves) else { return Ok(()) };
         drop(state);
-        author.confirm(host, Some(Confirmation::mirrored(Made { id: step.id, step: None, number, needs_save: true })))
+        author.confirm(host, Some(Confirmation::mirrored(Made { id, step: None, number, needs_save: true })))
+    }
+
+    /// Whether the log outlives this machine.
+    pub fn is_durable(self) -> bool {
+        self.0.author.saves
+    }
+
+    /// The size of the largest input that [`Recorder::keep`] or the tape would take now.
+    pub fn room_bytes(self) -> usize {
+        let room_bytes = |inputs: &mut StepInputs| match inputs.tape.fresh_bytes() {
+            MAX_TAPED_BYTES.. => 0,
+            _ if OwnTape::is_mounted() => MAX_OWN_INPUT_BYTES,
+            _ => inputs.contents.room_bytes(),
+        };
+        self.with_inputs(|inputs, _| room_bytes(inputs)).unwrap_or(0)
+    }
+
+    /// Has the object store keep a large input for a replay. Record what this returns.
+    pub fn keep(self, host: &impl Host, content: &[u8]) -> Option<ObjectId> {
+        self.reader().filter(|_| !OwnTape::is_mounted())?;
+        let payload = Outgoing { buffers: vec![content], ..Outgoing::default() };
+        let (digest, bytes) = host.block(|| (payload.digest(), payload.to_bytes()));
+        let ids = self.0.author.exchange.lock().ok().map(|mut state| [(); 2].map(|()| state.session.next_id()))?;
+        self.with_inputs(|inputs, _| inputs.contents.keep(ids, digest, bytes))?
+    }
+
+    /// What was kept. `None` if the store had no room for it.
+    pub fn fetch(self, host: &impl Host, kept: ObjectId) -> Result<Option<Bytes>, Error> {
+        Ok(self.0.get_one(host, kept)?.ok().and_then(|mut incoming| incoming.buffers.pop()))
     }
 
     pub fn usage(self) -> Option<Usage> {
         let mut state = self.0.author.exchange.lock().ok()?;
-        let tape = &mut state.session.inputs.steps.get_mut(&self.0.author.contexts.get().step?)?.tape;
+        let StepInputs { tape, contents, .. } =
+            state.session.inputs.steps.get_mut(&self.0.author.contexts.get().step?)?;
         tape.decode();
-        Some(Usage { unlogged_bytes: tape.fresh_bytes(), has_gap: tape.has_gap })
+        Some(Usage { unlogged_bytes: tape.fresh_bytes() + contents.unsent_bytes(), has_gap: tape.has_gap })
     }
 
     /// For a checkpoint.

@@ -156,7 +156,8 @@ impl Tape {
 
     /// Call just before the tape is saved for the sake of a change to the outside world.
     pub fn note_save(&mut self) {
-        if self.recall(SAVES, Track::recall_flag).is_none() {
+        // A replay makes no saves for the changes that it finds in the log, so those of earlier attempts stay unread.
+        if !self.has_save_ahead() {
             self.record(SAVES, |track| track.record_flag(true));
         }
     }

@@ -127,8 +127,30 @@ impl Recorder {
     }
 
     #[staticmethod]
-    fn save(py: Python) -> PyResult<()> {
-        recorder().map_or(Ok(()), |it| it.save(&Interpreter::new(py))).or_raise()
+    #[pyo3(signature = (*, waits=true))]
+    fn save(py: Python, waits: bool) -> PyResult<()> {
+        recorder().map_or(Ok(()), |it| it.save(&Interpreter::new(py), waits)).or_raise()
+    }
+
+    #[staticmethod]
+    fn is_durable() -> bool {
+        recorder().is_some_and(|it| it.is_durable())
+    }
+
+    #[staticmethod]
+    fn room_bytes() -> usize {
+        recorder().map_or(0, |it| it.room_bytes())
+    }
+
+    #[staticmethod]
+    fn keep(py: Python, content: &[u8]) -> Option<String> {
+        recorder()?.keep(&Interpreter::new(py), content).map(|id| id.to_string())
+    }
+
+    #[staticmethod]
+    fn fetch<'py>(py: Python<'py>, kept: &str) -> PyResult<Option<Bound<'py, PyBytes>>> {
+        let Some((recorder, kept)) = recorder().zip(kept.parse().ok()) else { return Ok(None) };
+        Ok(recorder.fetch(&Interpreter::new(py), kept).or_raise()?.map(|content| PyBytes::new(py, &content)))
     }
 
     #[staticmethod]

@@ -72,6 +72,6 @@ def explain_map(path: str) -> str:
 
 def explain_database() -> str:
     return (
-        "was recovered by running calls again, since it is too large or too busy to be checkpointed with every reply. "
+        "was recovered by running calls again, since it is too busy to be checkpointed with every reply. "
         "What they had written to its SQLite file may now be there twice, and what they read may have changed."
     )

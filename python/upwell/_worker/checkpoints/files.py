@@ -22,6 +22,7 @@ from typing import Any, NamedTuple
 from upwell._native import address_of, digest
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints import contents
+from upwell._worker.inputs import handles
 
 BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
 _MAX_COMPARED_BYTES = 32 << 20
@@ -47,9 +48,9 @@ def reduce_binary(file: Any) -> tuple[Any, ...]:
         return _buffered, (type(file), file.raw, file.tell() if file.seekable() else None)
     if file.closed:
         return _closed, (file.name, file.mode)
-    _leave_copy(file)
-    status, link = os.fstat(file.fileno()), f"/proc/self/fd/{file.fileno()}"
-    path, flags = os.readlink(link), fcntl.fcntl(file, fcntl.F_GETFL) & _KEPT_FLAGS
+    saved, descriptor = _leave_copy(file), io.FileIO.fileno(file)
+    status, link = os.fstat(descriptor), f"/proc/self/fd/{descriptor}"
+    path, flags = os.readlink(link), fcntl.fcntl(descriptor, fcntl.F_GETFL) & _KEPT_FLAGS
     if not stat.S_ISREG(status.st_mode) and path != os.devnull:
         raise pickle.PicklingError(f"it has {path} open, which is not a file")
     if status.st_nlink == 0:  # A temporary file, which ends with this process.
@@ -57,15 +58,37 @@ def reduce_binary(file: Any) -> tuple[Any, ...]:
             return _temporary, (whole.read(), file.mode, flags, file.tell())
     is_read = stat.S_ISREG(status.st_mode) and not file.writable()
     if stat.S_ISREG(status.st_mode) and file.writable():
-        os.fdatasync(file)
-    read = contents.of(file.fileno()) if is_read else None
-    return _reopen, (path, file.name, file.mode, flags, file.tell(), status.st_size, read)
+        os.fdatasync(descriptor)
+    read = contents.of(descriptor) if is_read else None
+    return _reopen_recorded, (saved, path, file.name, file.mode, flags, file.tell(), status.st_size, read)
 
 
-def _leave_copy(raw: Any) -> None:
-    """A replay's copy of a file that has since grown must not be saved in place of that file."""
-    if leave := getattr(raw, "leave_copy", None):
-        leave()
+def _leave_copy(raw: Any) -> Any:
+    """What stands in for a file in a replay must not be saved in its place. Returns what its recorder must keep."""
+    return raw.handle.save() if hasattr(raw, "handle") else None
+
+
+def _reopen_recorded(
+    saved: Any,
+    path: str,
+    name: Any,
+    mode: str,
+    flags: int,
+    position: int,
+    size_bytes: int,
+    read: contents.Contents | None,
+) -> Any:
+    """One that has gone may have been closed and removed by a call that is about to be replayed."""
+    is_elsewhere = flags & os.O_ACCMODE == os.O_WRONLY and not os.path.isdir(os.path.dirname(path))
+    if is_real := saved is None or read is not None or is_elsewhere or os.path.exists(path):
+        file = _reopen(path, name, mode, flags, position, size_bytes, read)
+    else:
+        file = io.FileIO(handles.placeholder(size_bytes), mode)
+        file.name = name if type(name) is not int else file.fileno()
+        file.seek(position)
+    if saved is not None:
+        handles.Handle.restore(file, path, saved, is_real=is_real)
+    return file
 
 
 def _reopen(

@@ -2,15 +2,11 @@
 
 from __future__ import annotations
 
-import io
 import mmap
-import os
 from typing import Any
 
 from upwell._worker.checkpoints import databases, files, sets
 
-_SMALL_STATE_BYTES = 256 << 10
-_MAPPING_STATE_BYTES = 8 << 20
 _WATCHED_SETS = 32
 
 
@@ -22,22 +18,13 @@ class Watch:
         self.written_maps = [it.path for it in maps if it.path and it.is_writable and it.is_shared]
         """A replay would find its own writes already there."""
         self._is_always_due = bool(self.written_maps) or any(map(sets.follows_addresses, met_sets))
-        opened = [it for it in outside if type(it) is io.FileIO and not it.closed and it.writable()]
-        self._files = [(file, file.tell()) for file in opened if "a" in file.mode or file.readable()]
-        """And would append again what had reached one of these."""
         self.databases = [databases.Watch(it) for it in outside if databases.is_on_file(it)]
         self._sets = [it for it in met_sets if len(it) <= 1 and isinstance(it, set)][:_WATCHED_SETS]
         self._attributes = getattr(instance, "__dict__", {}) if makes_sets else {}
-
-    def is_worth(self, state_bytes: int) -> bool:
-        """A replay that goes by another order of a set is caught by its replies. Nothing would catch one of a map."""
-        return state_bytes <= (_MAPPING_STATE_BYTES if self.written_maps else _SMALL_STATE_BYTES)
 
     def is_due(self) -> bool:
         if self._is_always_due or any(map(sets.follows_addresses, self._sets)):
             return True
         if any(watch.is_due() for watch in self.databases):
             return True
-        if any(type(value) is set and sets.follows_addresses(value) for value in list(self._attributes.values())):
-            return True
-        return any(file.closed or os.lseek(file.fileno(), 0, os.SEEK_CUR) != position for file, position in self._files)
+        return any(type(value) is set and sets.follows_addresses(value) for value in list(self._attributes.values()))

@@ -9,22 +9,24 @@ from upwell._recording import told
 from upwell._worker.inputs import (
     branches,
     clocks,
+    commands,
     completions,
     databases,
-    descriptors,
     entropy,
     files,
     hashes,
     locations,
     numpy_clock,
-    peers,
     queues,
+    responses,
+    sockets,
 )
 
 
 def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
-    for source in clocks, entropy, branches, completions, queues, files, databases, descriptors, peers, locations:
+    outside = files, databases, commands, responses, sockets
+    for source in clocks, entropy, branches, completions, queues, *outside, locations:
         source.install()
     numpy_clock.install()
     hashes.install()

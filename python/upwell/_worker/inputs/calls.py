@@ -2,28 +2,19 @@
 
 from __future__ import annotations
 
-import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import Recorder
 from upwell._process import attached, thread
 from upwell._recording import site_of
-from upwell._worker.inputs import outside, peers
+from upwell._worker.inputs import outside, sockets
 from upwell._worker.inputs.native_reads import NativeReads
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing, Run
 
-_SMALL_STATE_BYTES = 256 << 10
-"""An actor this small is checkpointed with the reply to any call that touched the outside world."""
-_STATE_PER_BYTE_READ = 4
-"""So is one for which a checkpoint costs little more than the reading did."""
 _SMALL_TAPE_BYTES = 16 << 10
-_ALLOWANCE_BYTES_PER_S = 10 << 20
-"""Any other may spend this much on checkpoints that cover reads which could not be recorded..."""
-_ALLOWANCE_CHECKPOINTS = 3
-"""...and may save up for this many, since libraries read their own files when they are first used."""
 _UNRECORDED = site_of("unrecorded read")
 
 
@@ -35,7 +26,6 @@ class CallInputs:
         self._save = save
         self.native_reads = NativeReads()
         self._state_bytes = 0
-        self._paid_up_at_s = 0.0
 
     def note_checkpoint(self, checkpoint: Any) -> None:
         _, pieces, buffers, _ = checkpoint
@@ -43,25 +33,21 @@ class CallInputs:
 
     def end_call(self, run: Run, is_saved_anyway: bool) -> Outgoing | None:
         """Call it if `Recorder.is_worth_a_look()`."""
-        peers.end_call()
+        sockets.end_call()
         native_bytes = self.native_reads.take_bytes()
         usage = Recorder.usage()
         read_bytes, is_unrecorded = outside.take_reads()
-        if not usage and not native_bytes and read_bytes is None:
+        is_unrecorded |= native_bytes > read_bytes and Recorder.is_recording()
+        if not usage and not is_unrecorded:
             return None
-        if native_bytes and read_bytes is None and Recorder.is_recording():
-            read_bytes, is_unrecorded = native_bytes, True
         if run.finished:
             self._warn_of_trust(run, has_gap=bool(usage and usage[1]))
             return None
         if is_saved_anyway:
             return None
         tape_bytes, has_gap = usage or (0, False)
-        is_cheap = read_bytes is not None and self._state_bytes <= max(
-            _SMALL_STATE_BYTES, _STATE_PER_BYTE_READ * read_bytes
-        )
         is_cheaper = tape_bytes > max(_SMALL_TAPE_BYTES, self._state_bytes)
-        is_due = self.is_saveable and (is_cheap or is_cheaper or has_gap or (is_unrecorded and self._afford()))
+        is_due = self.is_saveable and (is_cheaper or has_gap or is_unrecorded)
         checkpoint = self._save() if is_due else None
         if checkpoint is None and is_unrecorded:
             Recorder.record(_UNRECORDED, b"")
@@ -72,18 +58,11 @@ class CallInputs:
             return "It has never been checkpointed: give it __upwell_save__ and __upwell_restore__ methods."
         return 'To avoid such replays, give it checkpoint="every_call", unless you were told that it cannot have one.'
 
-    def _afford(self) -> bool:
-        cost_s, now_s = self._state_bytes / _ALLOWANCE_BYTES_PER_S, time.monotonic()
-        paid_up_at_s = max(self._paid_up_at_s, now_s) + cost_s
-        if is_affordable := paid_up_at_s - now_s <= _ALLOWANCE_CHECKPOINTS * cost_s + 1e-6:
-            self._paid_up_at_s = paid_up_at_s
-        return is_affordable
-
     def _warn_of_trust(self, run: Run, has_gap: bool) -> None:
         if has_gap or Recorder.recall(_UNRECORDED) is not None:
             warning = (
                 f"The actor {self._class_name} was recovered by running {thread.label} again, which reads what cannot "
-                "be recorded: a file or a pipe by way of C, or a clock many millions of times. Its replies and calls "
+                "be recorded: a file by way of C, a socket, or a clock many millions of times. Its replies and calls "
                 f"are compared, but its state may differ if the source has changed. {self.cure_for_replays()}"
             )
             attached().session.warn_once(run.driver, f"inputs:{self._class_name}", warning)

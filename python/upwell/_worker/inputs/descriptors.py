@@ -3,28 +3,12 @@
 from __future__ import annotations
 
 import os
-import sys
 from types import CodeType, FrameType
-from typing import Any
-
-from upwell._worker.inputs import sites
 
 openers: set[CodeType] = set()
 """The code of each function that was running when one was opened, even in a task: its worker may become an actor."""
 _holders: dict[int, tuple[int, int]] = {}
 """By descriptor, the `id` of the object whose method opened it, and the inode that it stood for."""
-
-
-def install() -> None:
-    real = os.open
-
-    def opening(*args: Any, **keywords: Any) -> int:
-        descriptor = real(*args, **keywords)
-        if (frame := sys._getframe().f_back) and sites.is_by(frame, sites.Author.USER):
-            _note(descriptor, frame)
-        return descriptor
-
-    os.supports_dir_fd.add(sites.replace(os, "open", opening))
 
 
 def is_open_in(holder: object, value: object) -> bool:
@@ -34,7 +18,7 @@ def is_open_in(holder: object, value: object) -> bool:
         return False
 
 
-def _note(descriptor: int, frame: FrameType | None) -> None:
+def note(descriptor: int, frame: FrameType | None) -> None:
     if frame and "self" in frame.f_code.co_varnames:
         _holders[descriptor] = id(frame.f_locals.get("self")), os.fstat(descriptor).st_ino
     while frame:

@@ -9,9 +9,8 @@ import sys
 from typing import Any
 
 from upwell._native import Recorder
-from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import outside, sites
+from upwell._worker.inputs import sites
 
 _SEED_BYTES = 32
 
@@ -24,7 +23,6 @@ def install() -> None:
     random._urandom = os.urandom  # type: ignore[attr-defined]
     _record_seeding()
     when_imported("uuid", _without_libuuid)
-    when_imported("tempfile", _record_temporary_names)
 
 
 def draw(site: int, size: int) -> bytes:
@@ -59,43 +57,3 @@ def _record_seeding() -> None:
 def _without_libuuid(uuid: Any) -> None:
     """`uuid1` then takes its time and its random part from what is recorded."""
     uuid._generate_time_safe = None
-
-
-def _record_temporary_names(tempfile: Any) -> None:
-    """A temporary file's name is drawn once, and the replay takes the file over if it is still there."""
-    real_folder, real_file = tempfile.mkdtemp, tempfile._mkstemp_inner
-
-    def mkdtemp(*args: Any, **keywords: Any) -> Any:
-        if not (frame := sites.caller()) or sites.is_importing(frame):
-            return real_folder(*args, **keywords)
-        path = outside.observe(sites.at(frame, "mkdtemp"), lambda: real_folder(*args, **keywords))
-        os.makedirs(path, 0o700, exist_ok=True)
-        _require_ownership(os.lstat(path), path)
-        return path
-
-    def mkstemp(folder: Any, prefix: Any, suffix: Any, flags: int, kind: Any) -> tuple[int, Any]:
-        if not (frame := sites.caller()) or sites.is_importing(frame):
-            return real_file(folder, prefix, suffix, flags, kind)  # type: ignore[no-any-return]
-        made: list[Any] = []
-
-        def make() -> Any:
-            made.extend(real_file(folder, prefix, suffix, flags, kind))
-            return made[1]
-
-        path = outside.observe(sites.at(frame, "mkstemp"), make)
-        if made:
-            return made[0], path
-        descriptor = os.open(path, flags & ~os.O_EXCL, 0o600)
-        _require_ownership(os.fstat(descriptor), path)
-        os.truncate(descriptor, 0)
-        return descriptor, path
-
-    sites.replace(tempfile, "mkdtemp", mkdtemp)
-    sites.replace(tempfile, "_mkstemp_inner", mkstemp)
-    # The names come from a generator that the whole process shares.
-    sites.replace(tempfile._RandomNameSequence, "__next__", unrecorded()(tempfile._RandomNameSequence.__next__))
-
-
-def _require_ownership(status: os.stat_result, path: str) -> None:
-    if status.st_uid != os.geteuid():
-        raise FileExistsError(f"{path} was this task's temporary file, and now belongs to another user")

@@ -1,34 +1,195 @@
-"""What is common to all reads of the outside world: files, other processes and the network."""
+"""What is common to all requests of the outside world: to files, other processes and servers.
+
+A request is known by its place in the code and all of its arguments, and is logged with its outcome. One that is in the
+log is never performed again. A change is saved as begun before it is made, and as done before the code goes on.
+"""
 
 from __future__ import annotations
 
-import contextlib
+import os
+import pickle
+import sys
+import zlib
 from collections.abc import Callable
+from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
 from upwell._native import Performer, Recorder
-from upwell._process import attached, process
+from upwell._process import attached
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import crash_notes
+from upwell._worker.inputs import sites
+from upwell._worker.inputs.sites import Author
+from upwell._worker.overlap.spawning import here
 
 T = TypeVar("T")
 
-MAX_RECORDED_BYTES = 1 << 20
-"""Of one file, or one answer. What is larger is only checked."""
-
+_INLINE_BYTES = 32 << 10
+"""What is larger goes to the object store."""
+_RUNNERS = "/inputs/branches.py", "/inputs/completions.py", "/overlap/", "/serving.py", "/performance.py"
+"""These parts of the engine call the user's functions, and `os.remove` may be one."""
+_OPEN = "_open_object"
+"""The stand-in for `open`, which may call an opener."""
 _TOUCHED = site_of("outside")
 
-_bytes_read: int | None = None
+_bytes_read = 0
 _is_unrecorded = False
 
 
+class _Begun(NamedTuple):
+    intent: Any
+
+
 class _Raised(NamedTuple):
-    error: OSError
+    error: Exception
+
+
+class _Large(NamedTuple):
+    kept: str
+
+
+class Summary(NamedTuple):
+    """Stands in the log for bytes that are not there."""
+
+    size_bytes: int
+    checksum: int
+    kept: str | None = None
+    """Their name in the object store, if it had room."""
+
+    @staticmethod
+    def of(content: bytes, kept: str | None = None) -> Summary:
+        return Summary(len(content), zlib.crc32(content), kept)
+
+    def matches(self, content: bytes) -> bool:
+        return self[:2] == Summary.of(content)[:2]
+
+
+def keep(content: bytes) -> bytes | Summary:
+    """What to record in place of these bytes."""
+    if len(content) > Recorder.room_bytes():
+        touch_unrecorded()
+        return Summary.of(content)
+    kept = Recorder.keep(content) if len(content) > _INLINE_BYTES else None
+    return Summary.of(content, kept) if kept else content
+
+
+def fetch(entry: bytes | Summary) -> bytes | None:
+    if isinstance(entry, bytes):
+        return entry
+    return Recorder.fetch(entry.kept) if entry.kept else None
+
+
+class Request:
+    """Making one takes its entries from the log."""
+
+    def __init__(self, site: int) -> None:
+        touch()
+        self._site = site
+        self.was_begun = False
+        self.intent: Any = None
+        """What the attempt that began the change noted of what it found."""
+        while (past := recall(site)) and isinstance(past[0], _Begun):
+            self.was_begun, self.intent = True, past[0].intent
+        if past and isinstance(past[0], _Large):
+            past = (pickle.loads(whole),) if (whole := Recorder.fetch(past[0].kept)) else None
+        self.is_logged = past is not None
+        self._outcome = past[0] if past else None
+
+    def outcome(self) -> Any:
+        """Of one that is logged."""
+        if isinstance(self._outcome, _Raised):
+            raise self._outcome.error
+        return self._outcome
+
+    def begin(self, intent: Any = None) -> None:
+        if not self.was_begun:
+            self.was_begun, self.intent = True, intent
+            record(self._site, _Begun(intent))
+            save()
+
+    def carry_out(self, act: Callable[[], Any], entry_of: Callable[[Any], Any] = lambda value: value) -> Any:
+        """Logs what `act` raises, or `entry_of` what it returns, and saves that if a change was begun."""
+        try:
+            with unrecorded():
+                value = act()
+        except Exception as error:
+            self.end(_Raised(_portable(error)))
+            raise
+        self.end(entry_of(value))
+        return value
+
+    def end(self, entry: Any) -> None:
+        whole = pickle.dumps(entry)
+        kept = Recorder.keep(whole) if len(whole) > _INLINE_BYTES else None
+        Recorder.record(self._site, pickle.dumps(_Large(kept)) if kept else whole)
+        if self.was_begun:
+            save()
+
+
+def _portable(error: Exception) -> Exception:
+    try:
+        pickle.loads(pickle.dumps(error))
+    except Exception:
+        return OSError(repr(error))
+    return error
+
+
+def observe(site: int, act: Callable[[], T]) -> T:
+    """What `act` returned or raised in an earlier attempt, or else what it does now."""
+    request = Request(site)
+    return request.outcome() if request.is_logged else request.carry_out(act)  # type: ignore[no-any-return]
+
+
+def save(*, waits: bool = True) -> None:
+    if (strand := here.strand) and strand.is_background:
+        with strand.turns.mutex:
+            strand.record_inputs()
+    Recorder.save(waits=waits)
+
+
+def save_news() -> None:
+    """Ahead of a change that may as well be made twice, provided that it is the same change."""
+    if (here.strand and here.strand.is_background) or (Recorder.usage() or (1,))[0]:
+        save()
+
+
+def asker() -> tuple[FrameType, Author] | None:
+    """For a stand-in: the frame that called it, and whose code that is working for. None if nothing is to be logged."""
+    if not Recorder.is_recording():
+        return None
+    frame = caller = sys._getframe(1).f_back
+    while frame and (sites.is_by(frame, Author.STANDARD_LIBRARY) or frame.f_code.co_name == _OPEN):
+        frame = frame.f_back
+    if caller is None or sites.is_importing(caller):
+        return None
+    if frame is None or not sites.is_by(frame, Author.ENGINE):
+        return caller, Author.PACKAGE if frame and sites.is_by(frame, Author.PACKAGE) else Author.USER
+    return (caller, Author.USER) if any(part in frame.f_code.co_filename for part in _RUNNERS) else None
+
+
+def path_of(argument: Any) -> str | None:
+    """The absolute path, if the argument is a path."""
+    if not isinstance(argument, str | bytes | os.PathLike):
+        return None
+    path = os.fsdecode(argument)
+    try:
+        return path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
+    except OSError:  # The working directory has been removed.
+        return path
+
+
+def describe(argument: Any) -> object:
+    """What stands for an argument in a request's site. It is the same in every process."""
+    if isinstance(argument, list | tuple):
+        return tuple(map(describe, argument))
+    if isinstance(argument, os.PathLike):
+        return type(argument).__name__, os.fspath(argument)
+    return argument if isinstance(argument, str | bytes | int | float | None) else type(argument).__name__
 
 
 def touch(read_bytes: int = 0) -> None:
+    """`read_bytes` are those that the kernel has counted, and that a replay will be given."""
     global _bytes_read
-    _bytes_read = (_bytes_read or 0) + read_bytes
+    _bytes_read += read_bytes
     Recorder.decide(_TOUCHED, True)  # So that the call's end is looked at.
 
 
@@ -38,49 +199,11 @@ def touch_unrecorded() -> None:
     touch()
 
 
-def save_before_writing(path: str) -> None:
-    """A call that is run again would otherwise find its own file, and perhaps write a second beside it.
-
-    A task is not held up so. It may read and write any number of files, and logs none unless it makes calls.
-    """
-    if process.actor and not process.actor.overlap and not process.actor.background and not process.is_script:
-        crash_notes.note_change(path)
-        Recorder.save()
-
-
-def take_reads() -> tuple[int | None, bool]:
-    """Since last time: how much was read, unless the outside was not touched, and whether any went unrecorded."""
+def take_reads() -> tuple[int, bool]:
+    """Since last time: how much was read and recorded, and whether anything was seen to go unrecorded."""
     global _bytes_read, _is_unrecorded
-    reads, _bytes_read, _is_unrecorded = (_bytes_read, _is_unrecorded), None, False
+    reads, _bytes_read, _is_unrecorded = (_bytes_read, _is_unrecorded), 0, False
     return reads
-
-
-def observe(site: int, act: Callable[[], T], *, again: Callable[[], object] | None = None) -> T:
-    """What `act` returned or raised in an earlier attempt, or else what it does now.
-
-    One that has an effect is tried `again` all the same, since the effect may have been lost with its machine.
-    """
-    touch()
-    outcome: Any
-    if past := recall(site):
-        (outcome,) = past
-        if again and not isinstance(outcome, _Raised):
-            with contextlib.suppress(OSError), unrecorded():
-                again()
-    else:
-        crash_notes.check()
-        try:
-            with unrecorded():
-                outcome = act()
-        except OSError as error:
-            record(site, _Raised(error))
-            crash_notes.count_observation()
-            raise
-        record(site, outcome)
-    crash_notes.count_observation()
-    if isinstance(outcome, _Raised):
-        raise outcome.error
-    return outcome  # type: ignore[no-any-return]
 
 
 def report_change(what: str) -> None:

@@ -1,50 +1,186 @@
-"""HTTP responses. They are recorded as they are read, since one may be a stream that must be seen as it comes."""
+"""HTTP requests. One whose response is in the log is not sent again, and needs no server.
+
+A response is recorded as it is read, since it may be a stream that must be seen as it comes.
+"""
 
 from __future__ import annotations
 
+import contextlib
+import copy
+import functools
 import io
-import sys
+import socket
+import time
+import zlib
+from types import FrameType
 from typing import Any
 
 from upwell._native import Recorder
 from upwell._recording import site_of, unrecorded
-from upwell._worker.inputs import outside, sites
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import commands, entropy, outside, sites
+from upwell._worker.inputs.outside import Request, Summary
+
+_SAFE_METHODS = "GET", "HEAD", "OPTIONS"
+_PIECE_BYTES = 1 << 20
+_SHORT_BODY_BYTES = 64 << 10
+"""It is read and logged together with its head."""
+_MAX_BODY_BYTES = 64 << 20
+"""A replay that wants more than this of one response asks for it again."""
+_HELPER_START_S, _RETRY_S = 120.0, 0.05
+_THIS_MACHINE = "localhost", "::1", "0.0.0.0"
 
 
-def install(client: Any) -> None:
-    real = client.HTTPConnection.getresponse
+def install() -> None:
+    when_imported("http.client", _adapt)
+    when_imported("urllib3.connectionpool", _adapt_pools)
+
+
+class _NoSocket:
+    """Of a connection whose request is being held back."""
+
+    def __getattr__(self, _name: str) -> Any:
+        return lambda *_: None
+
+
+class _Exchange:
+    def __init__(self, frame: FrameType, connection: Any, method: str, url: str) -> None:
+        self.method = method
+        self.site = sites.at(frame, "http", connection.host, connection.port, connection._tunnel_host, method, url)
+        self.has_begun = False
+        self.held: list[bytes] | None = None
+        """What an earlier attempt sent, and this one has not."""
+        self.checksum = 0
+        self.is_for_helper = False
+        """The server may be a child of this process. That is started again, and must be sent the same."""
+
+
+def _adapt(client: Any) -> None:
+    connection_class = client.HTTPConnection
+    put, send, get = connection_class.putrequest, connection_class.send, connection_class.getresponse
+
+    def putrequest(self: Any, method: str, url: str, *args: Any, **keywords: Any) -> None:
+        if isinstance(self.sock, _NoSocket):
+            self.sock = None
+        asker = outside.asker()
+        self._upwell_exchange = asker and _Exchange(asker[0], self, method, url)
+        put(self, method, url, *args, **keywords)
+
+    def sending(self: Any, data: Any) -> None:
+        exchange = getattr(self, "_upwell_exchange", None)
+        if not exchange or not Recorder.is_recording():
+            return send(self, data)  # type: ignore[no-any-return]
+        if not exchange.has_begun:
+            return begin(self, exchange, data)
+        for piece in _pieces_of(data, self.blocksize):
+            exchange.checksum = zlib.crc32(piece, exchange.checksum)
+            if exchange.held is not None:
+                exchange.held.append(bytes(piece))
+            else:
+                with unrecorded():
+                    send(self, piece)
+
+    def begin(self: Any, exchange: _Exchange, head: bytes) -> None:
+        """Headers may hold a secret that is not recorded, so only a request that can be repeated is known by them."""
+        exchange.has_begun = True
+        exchange.site = site_of(exchange.site, exchange.method in _SAFE_METHODS and zlib.crc32(head))
+        is_local = self.host in _THIS_MACHINE or self.host.startswith("127.") or self.host == socket.gethostname()
+        exchange.is_for_helper = is_local and commands.has_helpers()
+        if (request := Request(exchange.site)).is_logged:
+            request.outcome()
+            if self.sock is not None:
+                self.sock.close()
+            exchange.held, self.sock = [head], _NoSocket()
+        else:
+            outside.save_news()
+            request.carry_out(lambda: send(self, head))
+
+    def send_again(self: Any, exchange: _Exchange) -> Any:
+        """By a connection of its own, since this one may have gone on to other requests."""
+        twin, deadline = copy.copy(self), time.monotonic() + _HELPER_START_S
+        twin.sock = twin._upwell_exchange = twin._HTTPConnection__response = None
+        while twin.sock is None:
+            try:
+                twin.connect()
+            except Exception:
+                if not exchange.is_for_helper or time.monotonic() > deadline:
+                    raise
+                time.sleep(_RETRY_S)
+        with contextlib.closing(twin.sock):  # The response keeps it open.
+            for piece in exchange.held or ():
+                twin.sock.sendall(piece)
+            response = client.HTTPResponse(twin.sock, method=exchange.method)
+            response.begin()
+        return response
 
     def getresponse(self: Any) -> Any:
-        if not Recorder.is_recording():
-            return real(self)
-        site, method = sites.at(sys._getframe(1), "response", self.host), self._method
-        with unrecorded():
-            live = real(self)
-        stand_in = client.HTTPResponse(_TapedResponse(site, self, live), method=method)
-        stand_in.begin()
-        return stand_in
+        exchange, self._upwell_exchange = getattr(self, "_upwell_exchange", None), None
+        if not exchange or not exchange.has_begun or not Recorder.is_recording():
+            return get(self)
+        again = functools.partial(send_again, self, exchange)
+        if exchange.held is not None:
+            self.sock = None
+            connection_class.close(self)
+        stream = _Stream(exchange, again if exchange.held is not None else functools.partial(get, self))
+        response = client.HTTPResponse(stream, method=exchange.method)
+        response.begin()
+        return response
 
-    sites.replace(client.HTTPConnection, "getresponse", getresponse)
+    for name, replacement in ("putrequest", putrequest), ("send", sending), ("getresponse", getresponse):
+        sites.replace(connection_class, name, replacement)
 
 
-class _TapedResponse(io.RawIOBase):
+def _pieces_of(data: Any, size_bytes: int) -> Any:
+    if hasattr(data, "read"):
+        pieces = iter(lambda: data.read(size_bytes) or None, None)
+        return (piece.encode("latin-1") if isinstance(piece, str) else piece for piece in pieces)
+    try:
+        return [memoryview(data)]
+    except TypeError:
+        return data
+
+
+def _adapt_pools(pools: Any) -> None:
+    """For HTTPS, urllib3 connects before it says what it wants."""
+    real = pools.HTTPSConnectionPool._validate_conn
+
+    def validate(self: Any, connection: Any) -> None:
+        if not (asker := outside.asker()):
+            return real(self, connection)  # type: ignore[no-any-return]
+        outside.observe(sites.at(asker[0], "connect", self.host, self.port), lambda: real(self, connection))
+
+    sites.replace(pools.HTTPSConnectionPool, "_validate_conn", validate)
+
+
+class _Stream(io.RawIOBase):
     """The bytes of the first attempt's response, and then, if it begins the same, the rest of this attempt's."""
 
-    def __init__(self, site: int, connection: Any, live: Any) -> None:
-        self._connection, self._live = connection, live
+    def __init__(self, exchange: _Exchange, ask: Any) -> None:
+        self._ask, self._is_change = ask, exchange.method not in _SAFE_METHODS
+        self._live: Any = None
+        self._body_bytes = self._checksum = 0
+        self._has_news = False
+        request = Request(site_of(exchange.site, exchange.checksum))
+        self._is_behind = request.is_logged
+        if request.is_logged:
+            entry = request.outcome()
+            if exchange.is_for_helper:
+                with unrecorded(), contextlib.suppress(OSError):
+                    self._live = ask()
+        else:
+            entry = request.carry_out(self._read_head)
+            if self._is_change:
+                outside.save()
+        self._unread, self._site, self._length = entry
+
+    def _read_head(self) -> tuple[bytes, int | None, int | None]:
+        """Also returns the site of the rest, if there is any, and how long that is said to be."""
+        live = self._live = self._ask()
         lines = [f"HTTP/{live.version / 10} {live.status} {live.reason}", *map(": ".join, live.getheaders()), "", ""]
         head = "\r\n".join(lines).encode("latin-1")
-        outside.touch()
-        past = Recorder.recall(site)
-        name = Recorder.start_branch(site, False)  # Several responses from one site may be read side by side.
-        self._site = site_of(site, name and name.id)
-        if past is None:
-            Recorder.record(site, head)
-        self._unread = head if past is None else past
-        self._replayed = bytearray()
-        """Of the body, as much as has not been compared with the live one."""
-        self._is_replayed = past is not None
-        self._body_bytes = 0
+        if live.length is not None and live.length <= _SHORT_BODY_BYTES and not live.chunked:
+            return head + live.fp.read(live.length), None, None
+        return head, site_of(entropy.real_urandom(8)), live.length
 
     def makefile(self, _mode: str) -> Any:
         """It stands in for the socket too."""
@@ -54,38 +190,39 @@ class _TapedResponse(io.RawIOBase):
         return True
 
     def fileno(self) -> int:
-        return int(self._live.fileno())
+        return int(self._live.fileno()) if self._live else super().fileno()
 
     def readinto(self, buffer: Any) -> int:
-        self._unread = self._unread or self._next_piece(len(buffer))
+        self._unread = memoryview(self._unread or (self._next_piece() if self._site else b""))
         piece, self._unread = self._unread[: len(buffer)], self._unread[len(buffer) :]
         buffer[: len(piece)] = piece
         return len(piece)
 
-    def _next_piece(self, size_bytes: int) -> bytes:
-        is_recorded = self._body_bytes <= outside.MAX_RECORDED_BYTES
-        piece = Recorder.recall(self._site) if is_recorded and self._is_replayed else None
-        if piece is not None:
-            self._replayed += piece
-        elif is_recorded:
+    def _next_piece(self) -> bytes:
+        if self._body_bytes > _MAX_BODY_BYTES:
+            outside.touch_unrecorded()
             with unrecorded():
-                piece = self._read_live(size_bytes)
-            Recorder.record(self._site, piece)
+                piece = self._read_live()
+        elif (request := Request(self._site)).is_logged:
+            piece, self._is_behind = request.outcome(), True
         else:
-            piece = self._read_live(size_bytes)
-        self._body_bytes += len(piece)
-        outside.touch(len(piece))
+            piece, self._has_news = request.carry_out(self._read_live), True
+        self._body_bytes, self._checksum = self._body_bytes + len(piece), zlib.crc32(piece, self._checksum)
         return piece
 
-    def _read_live(self, size_bytes: int) -> bytes:
-        if self._replayed and self._live.fp.read(len(self._replayed)) != self._replayed:
-            outside.report_change(f"the response of {self._connection.host}")
-            raise ConnectionResetError("a replay has read half of a response that the server no longer gives")
-        self._replayed, self._is_replayed = bytearray(), False
-        return bytes(self._live.fp.read1(size_bytes))
+    def _read_live(self) -> bytes:
+        if self._is_behind:
+            self._live, self._is_behind = self._live or self._ask(), False
+            seen = self._live.fp.read(self._body_bytes)
+            if self._live.length != self._length or not Summary(self._body_bytes, self._checksum).matches(seen):
+                outside.report_change("the response of a server")
+                raise ConnectionResetError("a replay has read half of a response that the server no longer gives")
+        return bytes(self._live.fp.read1(_PIECE_BYTES))
 
     def close(self) -> None:
-        super().close()
-        self._live.close()
-        if self._is_replayed:  # The live body is still on its way, and would be taken for the next response.
-            self._connection.close()
+        if not self.closed:
+            super().close()
+            if self._live:
+                self._live.close()
+            if self._has_news and self._is_change and Recorder.is_recording():
+                outside.save()

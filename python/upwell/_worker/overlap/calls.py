@@ -11,7 +11,6 @@ from typing import TYPE_CHECKING, Any, Protocol
 from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import thread
-from upwell._worker.inputs import peers
 from upwell._worker.overlap.lulls import Lulls
 from upwell._worker.overlap.spawning import here
 from upwell._worker.performance import Performance
@@ -85,8 +84,6 @@ class Overlap(abc.ABC):
     def _end(self, call: Call, outcome: Outcome) -> None:
         if here.strand:
             here.strand.pin_reply()
-        if peers.take_open_pipes():
-            self.turns.warn_of_conversation("a pipe")
         if call.id not in self._leaving:
             self._stage.finish_call(outcome)
             self._forget(call)

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 from upwell import _errors, _native
 from upwell._native import Performer, Recorder, adopt
 from upwell._process import Package, process
-from upwell._worker.inputs import files
+from upwell._worker.inputs import disks
 from upwell._worker.snapshots.writing import TAG, Header
 
 if TYPE_CHECKING:
@@ -87,7 +87,7 @@ def come_back(
         note: _Note = pickle.loads(resumed.note)
         capturer.take_over(note.session, resumed.fds)
         os.environ.update(note.variables)
-        files.forget_machine()
+        disks.forget_machine()
         timeline, cpu_ns = clocks
         _native.continue_cpu_clocks(*cpu_ns)
         if timeline:

@@ -134,6 +134,11 @@ impl Desk<'_> {
         let Asker { id, reader, by } = asker;
         match op {
             Op::Submit { spec, digest, site } => self.submit(cx, asker, spec, (digest, site)),
+            Op::Put { id, value, kind: PutKind::Input, .. } => {
+                if matches!(by, By::Step { .. }) {
+                    self.ledger.commit(cx, Record::Put { by, id, value, program: None, is_arguments: false });
+                }
+            }
             Op::Put { id, value, digest, kind } => {
                 let refusal = if let Body::Failure(failure) = &value.body { Some(failure.clone()) } else { None };
                 let program = match self.sight_ahead(asker).unwrap_or(reader.sight) {

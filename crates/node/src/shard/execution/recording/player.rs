@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use upwell_protocol::session::{Branch, Finish, Notice, Op, Reply, Request, Run, VALUES_PER_REPLY, is_race};
+use upwell_protocol::session::{Branch, Finish, Notice, Op, PutKind, Reply, Request, Run, VALUES_PER_REPLY, is_race};
 use upwell_protocol::{CallerId, Digest, Epoch, Failure, Map, NodeId, ObjectId, TaskId, Value};
 use upwell_store::tables::{Answer, Progress, Step};
 
@@ -119,6 +119,7 @@ impl Player {
             Op::Submit { spec, digest, .. } => {
                 self.make(number, within, spec.id, digest, &format!("call of {}", spec.label))
             }
+            Op::Put { kind: PutKind::Input, .. } => {}
             Op::Put { id, value, digest, .. } => {
                 self.values.insert(id.result(0), value);
                 self.make(number, within, id, digest, "put");

@@ -1,0 +1,23 @@
+# F1: a replay made its changes again, over later work
+
+**How it showed.** A task emptied a folder, had children fill it, and lost its node. It returned "done" with 10 of 20 files. So with `open("w")`,
+`shutil.copy`, `torch.save`, `rm` in a shell and a POST.
+
+**Cause.** A change was performed first, or again, and only its outcome was taken from the log.
+
+**Fix.** Each is a `Request` (`_worker/inputs/outside.py`), and one that is in the log is not performed. A logged `Popen` that has ended is
+replaced by an idle process, and a logged HTTP request is held back and never connects. There are three exceptions, each for a change whose effect is gone:
+its disk is lost (`disks.py`); it was scratch that the step has removed, which native code may use in between; or it was sent to a child process that died
+with the worker. A change is synchronised before it is logged as done, or a power cut could lose what the log says is there.
+
+**Tests.** The programs of F1 in `tests/bugs/files`, and `tests/recovery/test_outside.py`.
+
+**Cost.** Two saves and a sync for a change, where a task had none. With three nodes on one disk, at a load of about 60, writing a small file took 13 ms,
+a rename 6.5 ms, a flushed line 5.3 ms, a small read 0.8 ms and a bare append 0.04 ms. Each is the mean of one run of 100 or more. The tape's entries for files, commands and responses have a new format.
+
+**What is left.** An append by `os.write` to a bare descriptor is sent to the log, but waits for no save and no sync. The main job makes one for every call, and
+two saves and a sync would have multiplied its overhead. It is exact through a worker's death, but the last few before a machine's may be made twice.
+
+[The documents](../../docs/inputs.md#changes-are-made-once) list what no engine can give. Besides: a child that is waited for in a later call than
+started it, or that may have been talked to in a way that is not recorded, is started again. And code that keeps ending its own process is at last made to forget
+its tape, changes included ([A2](A2-kills-redraw-inputs.md)). Keeping them would hand it back the very file that kills it.

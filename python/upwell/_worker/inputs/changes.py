@@ -1,0 +1,173 @@
+"""Changes to files and folders by their paths. One that is in the log is not made again, unless its disk is lost.
+
+An attempt may die between a change and the saving of its outcome. So what the change found is saved before it, and from
+that the next attempt can tell whether it was made, or whether an error is one that the lost attempt would have met too.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import os
+import shutil
+from typing import Any, NamedTuple
+
+from upwell._process import attached, thread
+from upwell._recording import site_of, unrecorded
+from upwell._worker.inputs import disks, entropy, handles, made, outside, questions
+from upwell._worker.inputs.outside import Request
+
+_CHANGES = {
+    "os": "mkdir makedirs remove unlink rmdir rename replace symlink link truncate chmod chown utime mkfifo",
+    "shutil": "rmtree move copy copy2 copyfile copytree",
+    "pathlib.Path": "mkdir touch unlink rmdir rename replace symlink_to hardlink_to chmod",
+    "torch": "save",
+    "safetensors.torch": "save_file",
+    "safetensors.numpy": "save_file",
+}
+"""The last write by way of native code."""
+_REMOVERS = "remove", "unlink", "rmdir", "rmtree"
+_MOVERS = "rename", "replace", "move"
+_MAKERS = "mkdir", "makedirs", "symlink_to", "hardlink_to", "mkfifo", "touch", "symlink", "link", "copytree"
+"""Each fails if what it makes is there already."""
+_WRITERS = "copy", "copy2", "copyfile", "copytree", "move", "save", "save_file", "truncate"
+_OF_THE_SECOND = *_MOVERS, "symlink", "link", "copy", "copy2", "copyfile", "copytree", "save", "save_file"
+_SECOND_KEYWORDS = "dst", "target", "f", "filename"
+_FIRST_KEYWORDS = "path", "name", "src"
+
+
+class _Intent(NamedTuple):
+    """What the change found."""
+
+    is_possible: bool
+    is_into_folder: bool
+
+
+class _Done(NamedTuple):
+    value: Any
+    disk: disks.Disk
+    token: int
+
+
+def install() -> None:
+    questions.replace_all(_CHANGES, _changing)
+
+
+def _changing(real: Any, name: str) -> Any:
+    def call(*args: Any, **keywords: Any) -> Any:
+        if not (asker := outside.asker()) or any(keywords[key] is not None for key in keywords if "dir_fd" in key):
+            return real(*args, **keywords)
+        first = args[0] if args else next((keywords[key] for key in _FIRST_KEYWORDS if key in keywords), None)
+        second = args[1] if args[1:] else next((keywords[key] for key in _SECOND_KEYWORDS if key in keywords), None)
+        path = outside.path_of(second if name in _OF_THE_SECOND else first)
+        if path and name in (*_MAKERS, *_MOVERS, *_WRITERS):
+            made.note(path)
+        if not path or not questions.is_logged(path, asker[1], is_change=True):
+            return real(*args, **keywords)
+        if name.startswith("save"):  # What is saved has no short description.
+            site = questions.site_for(asker[0], name, path, (), {})
+        else:
+            site = questions.site_for(asker[0], name, path, args, keywords)
+        source = outside.path_of(first) if name in _MOVERS else None
+        return _Change(name, functools.partial(real, *args, **keywords), path, source).make(Request(site))
+
+    return call
+
+
+class _Change:
+    def __init__(self, name: str, act: functools.partial[Any], path: str, source: str | None) -> None:
+        self._name, self._act, self._path = name, act, path
+        self._removed = path if name in _REMOVERS else source
+        self._is_move = source is not None
+        exist_ok = act.keywords.get("exist_ok", act.args[-1] is True or (name == "touch" and all(act.args[2:])))
+        self._is_exclusive = name in _MAKERS and not exist_ok and not act.keywords.get("dirs_exist_ok")
+
+    def make(self, request: Request) -> Any:
+        done: _Done = request.outcome() if request.is_logged else self._make_now(request)
+        if done.token:
+            disks.note_creation(self._path, done.token, is_logged=request.is_logged)
+        if request.is_logged:
+            self._make_if_lost(done.disk)
+        if self._removed:
+            disks.forget(self._removed)
+            target = outside.path_of(done.value) if self._name == "move" else self._path
+            handles.note_move(self._removed, target if self._is_move else None)
+        return done.value
+
+    def _make_now(self, request: Request) -> _Done:
+        was_begun, was_there = request.was_begun, disks.exists(self._path)
+        is_folder = self._name in ("mkdir", "makedirs")
+        if self._removed and self._name != "rmdir":  # An empty folder may be a lock, which a replay must not take.
+            disks.note_removal(self._removed, is_move=self._is_move)
+        is_idle = is_folder and was_there and not self._is_exclusive
+        if not is_idle:
+            with unrecorded():
+                is_possible = disks.exists(self._removed) if self._removed else not was_there
+                intent = _Intent(is_possible, self._name == "move" and os.path.isdir(self._path))
+            request.begin(intent)
+
+        def change() -> _Done:
+            value = self._resume(request.intent) if was_begun else self._act()
+            if not is_idle:
+                self._sync(value)
+            is_new = request.intent and request.intent.is_possible and (is_folder or self._name in _WRITERS)
+            token = site_of(entropy.real_urandom(8)) if is_new and not self._is_move else 0
+            return _Done(value, disks.disk_of(self._path), token)
+
+        return request.carry_out(change)  # type: ignore[no-any-return]
+
+    def _sync(self, value: Any) -> None:
+        if self._name in _WRITERS:
+            target = outside.path_of(value) or self._path
+            disks.sync(target)
+            for folder, _, names in os.walk(target) if self._name == "copytree" else ():
+                for name in names:
+                    disks.sync(os.path.join(folder, name))
+        disks.sync(os.path.dirname(self._path.rstrip(os.sep)))
+
+    def _resume(self, intent: _Intent) -> Any:
+        """What the lost attempt's call returned, or was about to."""
+        is_gone = self._removed is not None and not disks.exists(self._removed)
+        is_made = disks.exists(self._path) and (is_gone or self._is_exclusive)
+        if not intent.is_possible or not (is_made or (is_gone and not self._is_move)):
+            return self._act()
+        if self._name == "touch":
+            _warn_of_claim(self._path)
+        if self._name == "copytree":
+            return self._act(dirs_exist_ok=True)
+        if not self._is_move:
+            return None
+        source, target = (*self._act.args, *self._act.keywords.values())[:2]
+        if intent.is_into_folder:
+            return os.path.join(target, os.path.basename(os.fspath(source).rstrip(os.sep)))
+        is_method = self._act.func.__module__.startswith("pathlib")
+        return target if self._name == "move" else type(source)(target) if is_method else None
+
+    def _make_if_lost(self, disk: disks.Disk) -> None:
+        with unrecorded(), contextlib.suppress(OSError):
+            is_source_scratch = self._removed is not None and disks.is_remade(self._removed)
+            if disks.is_lost(self._path, disk):
+                # What it took from a disk that is still there is another's by now.
+                is_local = disks.disk_of(self._removed or self._path) == disks.disk_of(self._path)
+                if is_source_scratch or is_local:
+                    self._act()
+            elif self._removed and is_source_scratch:
+                shutil.rmtree(self._removed) if os.path.isdir(self._removed) else os.remove(self._removed)
+
+
+def was_claimed(request: Request, path: str) -> bool:
+    """Begins the exclusive creation of a file. Returns whether an attempt that died in the act had done it already."""
+    is_made = bool(request.was_begun and request.intent and disks.exists(path))
+    request.begin(not disks.exists(path))
+    if is_made:
+        _warn_of_claim(path)
+    return is_made
+
+
+def _warn_of_claim(path: str) -> None:
+    if thread.run:
+        warning = (
+            f"{thread.label} was recovered after a failure, and had been about to create {path}. It goes on as if it "
+            "had, though another may have done so."
+        )
+        attached().session.warn_once(thread.run.driver, f"claims:{thread.label}", warning)

@@ -1,0 +1,118 @@
+"""Tells whether a change that is in the log is still in effect, so that a replay may leave it out.
+
+It is not if it was made on a disk that this machine does not have. Nor is it in a *scratch* file or folder, which the
+step made and has itself removed since. A replay makes those again, since native code may use them in between.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import os
+import zlib
+from os import close, fsync, lstat, stat, statvfs
+from os import open as open_for_real
+
+from upwell._native import Recorder
+from upwell._recording import recall, record, site_of, unrecorded
+
+Disk = tuple[int, ...]
+"""Empty if it is shared. Otherwise its file system's ID, and then where it was seen, unless that ID is unique."""
+
+_UNIQUE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
+_LOCAL = *_UNIQUE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
+_MAX_CREATIONS = 4096
+
+is_guarded = False
+"""This is `upwell replay`, which has no private view of the disks and must leave them alone."""
+
+_creations: dict[str, tuple[int, bool]] = {}
+"""By path, the site at which its removal is to be noted, and whether it is temporary."""
+_remade: set[str] = set()
+
+
+def disk_of(path: str) -> Disk:
+    folder = path.rstrip(os.sep) or os.sep
+    while folder != os.path.dirname(folder):
+        folder = os.path.dirname(folder)
+        with contextlib.suppress(OSError, ValueError):
+            return _disk(stat(folder).st_dev, statvfs(folder).f_fsid)
+    return ()
+
+
+@functools.lru_cache(256)
+def _disk(device: int, number: int) -> Disk:
+    with unrecorded():
+        with open("/proc/self/mountinfo", errors="replace") as table:
+            mounts = {line.split()[2]: line.partition(" - ")[2].split()[0] for line in table}
+        with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id", "rb") as file:
+            boot = zlib.crc32(file.read())
+            kind = mounts.get(f"{os.major(device)}:{os.minor(device)}", "btrfs")  # Its subvolumes are not listed.
+            if kind not in _LOCAL:
+                return ()
+            # Machines that were made from one image have the same root, by its ID.
+            if kind in _UNIQUE and device != stat(os.sep).st_dev:
+                return (number,)
+            return number or device, boot, zlib.crc32(os.uname().nodename.encode())
+    return (number,)
+
+
+def is_lost(path: str, disk: Disk) -> bool:
+    """Whether a logged change to this path, which was then on that disk, must be made again."""
+    if is_remade(path):
+        return True
+    present = disk_of(path)
+    is_elsewhere = len(disk) > 1 and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
+    # `upwell replay` shows what the failed run saw, whatever disks it has.
+    return "UPWELL_REPLAY" not in os.environ and (disk[:1] != present[:1] or is_elsewhere)
+
+
+def is_remade(path: str) -> bool:
+    return any(f"{os.path.normpath(path)}{os.sep}".startswith(each + os.sep) for each in _remade.copy())
+
+
+def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool = False) -> None:
+    path, site = os.path.normpath(path), site_of("removal", token)
+    _creations[path] = site, is_temporary or _creations.pop(path, (0, False))[1]
+    if len(_creations) > _MAX_CREATIONS:
+        _creations.pop(next(iter(_creations.copy())), None)
+    if is_logged and recall(site) and not exists(path):
+        _remade.add(path)
+
+
+def note_removal(path: str, *, is_move: bool) -> None:
+    """Before it is made. Others may be waiting for what is moved, unless it has a temporary name."""
+    site, is_temporary = _creations.pop(os.path.normpath(path), (0, False))
+    if site and (is_temporary or not is_move):
+        record(site, None)
+
+
+def forget(path: str) -> None:
+    """A replay has come to its removal."""
+    _creations.pop(os.path.normpath(path), None)
+    _remade.discard(os.path.normpath(path))
+
+
+def exists(path: str) -> bool:
+    try:
+        lstat(path)
+    except (OSError, ValueError):
+        return False
+    return True
+
+
+def sync(file: str | int) -> None:
+    """The log must not say that a change was made while a power cut could still undo it."""
+    if Recorder.is_durable():
+        with contextlib.suppress(OSError):
+            descriptor = file if isinstance(file, int) else open_for_real(file, os.O_RDONLY | os.O_NONBLOCK)
+            try:
+                fsync(descriptor)
+            finally:
+                if descriptor is not file:
+                    close(descriptor)
+
+
+def forget_machine() -> None:
+    """For a process that has been restored from an image."""
+    _disk.cache_clear()

@@ -1,0 +1,487 @@
+"""Open files. A replay is given what was read from one, and leaves out what was written.
+
+A file that the log says was opened is not opened again. A file in memory takes its number, until the code asks for
+something that is not in the log. Only then does the real file take that number over.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import hashlib
+import io
+import os
+import stat
+import weakref
+from os import close, fstat, ftruncate, lseek, pread, pwrite, read, write
+from os import open as open_for_real
+from typing import Any, NamedTuple
+
+from upwell._native import Recorder
+from upwell._recording import recall, record, site_of, unrecorded
+from upwell._worker.inputs import disks, outside
+from upwell._worker.inputs.outside import Request, Summary
+
+_SMALL_FILE_BYTES = 1 << 20
+"""Such a file is recorded whole as it is opened..."""
+_SHARE_READ = 16
+"""...and a larger one once one part in this many has been read..."""
+_MAX_EXPOSED_BYTES = 32 << 20
+"""...or once native code is given its number, if it is no larger than this. That code may want little of it."""
+_SAMPLES, _SAMPLE_BYTES = 32, 4096
+_CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
+_DESCRIPTORS = "/proc/self/fd"
+
+by_descriptor: dict[int, Handle] = {}
+
+
+class _Sighting(NamedTuple):
+    """A file that is too large to keep."""
+
+    size_bytes: int
+    samples: bytes
+    inode: int
+    changed_ns: int
+
+    def matches(self, other: _Sighting) -> bool:
+        """Another machine may have a copy of its own, of another age."""
+        return self[:2] == other[:2] and (self.inode != other.inode or self.changed_ns == other.changed_ns)
+
+
+class _Written(NamedTuple):
+    token: int
+    total_bytes: int
+    """By that handle since it was opened."""
+    size_bytes: int
+    position: int
+
+
+def find(descriptor: Any) -> Handle | None:
+    """Native code may have closed a descriptor unseen, and the number may be another file's by now."""
+    handle = by_descriptor.get(descriptor) if type(descriptor) is int else None
+    with contextlib.suppress(OSError):
+        if handle and (handle.has_object or handle.inode == fstat(descriptor).st_ino):
+            return handle
+    return None
+
+
+def placeholder(size_bytes: int = 0) -> int:
+    descriptor = os.memfd_create("replayed")
+    ftruncate(descriptor, size_bytes)
+    return descriptor
+
+
+def note_move(source: str, target: str | None) -> None:
+    """The step has moved a file or a folder, or removed it."""
+    source = os.path.normpath(source)
+    for handle in list(by_descriptor.values()):
+        if handle.path and (handle.path + os.sep).startswith(source + os.sep):
+            handle.path = target and os.path.normpath(target) + handle.path[len(source) :]
+
+
+class Handle:
+    def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
+        self.descriptor, self.inode = descriptor, fstat(descriptor).st_ino
+        self.path: str | None = os.path.normpath(path)
+        self.has_object = False
+        self.is_lost = False
+        """What the log says was written to it is not there, and is written again."""
+        self.is_trace = False
+        """It is a bare descriptor that appends, as hot loops have. It waits for no save and no sync."""
+        self.first_inode = self.inode
+        self._name, self._flags, self._token, self._is_real = path, flags, token, is_real
+        self._reads, self._writes, self._others = (site_of(kind, path) for kind in ("read", "write", "use"))
+        self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
+        self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
+        self._is_author = bool(flags & (os.O_TRUNC | os.O_EXCL)) and not flags & os.O_APPEND
+        """It began with an empty file, so its writes may as well be made twice, and only its closing is logged."""
+        self._unsure: list[tuple[int, bytes | None]] = []
+        """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
+        self._total_bytes = self._logged_bytes = 0
+        self._is_changed = self._is_author
+        self._is_exposed = self._has_looked = self._has_told = False
+        self._ending: tuple[bool] | None = None
+        """If the log says that it was closed, whether a map outlived it."""
+        self._step = _current_step()
+        self._size_bytes = fstat(descriptor).st_size
+        self._read_bytes = 0
+        self._kept: tuple[int, int] | None = None
+        """The size and the age that the real file had when it was recorded whole."""
+        self._is_too_large = self._is_copy = self._is_superseded = False
+        by_descriptor[descriptor] = self
+
+    def begin(self, size_bytes: int) -> None:
+        """It has just been opened, and had this size the first time."""
+        self._size_bytes = size_bytes
+        if not self._is_writable and 0 < size_bytes <= _SMALL_FILE_BYTES:
+            self._look(_SMALL_FILE_BYTES)
+
+    def serve(self, raw: io.FileIO) -> None:
+        """Puts itself between this object and its file."""
+        reference, self.has_object, self.is_trace = weakref.ref(raw), True, False
+
+        def close_object() -> None:
+            if (itself := reference()) is None:  # It is garbage in a cycle, and may be closed more than once.
+                if by_descriptor.get(self.descriptor) is self:
+                    self.close(lambda: close(self.descriptor) if owns_descriptor else None)
+            elif not itself.closed:
+                vars(itself).pop("fileno", None)
+                self.has_object = False
+                self.close(lambda: io.FileIO.close(itself)) if owns_descriptor else io.FileIO.close(itself)
+
+        def while_open(name: str) -> Any:
+            use, refusal = getattr(self, name), getattr(io.FileIO, name)
+            return lambda *args: refusal(reference(), *args) if not self.has_object and reference() else use(*args)
+
+        owns_descriptor = raw.closefd
+        names = ["seek", "fileno", *(["read", "readall", "readinto"] if raw.readable() else [])]
+        names += ["write", "truncate"] if raw.writable() else []
+        vars(raw).update({name: while_open(name) for name in names}, close=close_object, handle=self)
+
+    def save(self) -> Any:
+        """For a checkpoint, which will open the real file again."""
+        self._go_live(may_create=True)
+        return self._name, self._flags, self._token, self._total_bytes
+
+    @staticmethod
+    def restore(raw: io.FileIO, path: str, saved: Any, *, is_real: bool = True) -> None:
+        name, flags, token, total_bytes = saved
+        handle = Handle(io.FileIO.fileno(raw), name, flags, token, is_real=is_real)
+        handle.path, handle._step, handle._has_looked = path, None, True
+        handle._total_bytes = handle._logged_bytes = total_bytes
+        handle.serve(raw)
+
+    def read(self, size_bytes: int | None = -1) -> bytes:
+        wanted_bytes = -1 if size_bytes is None else size_bytes
+        if not Recorder.is_recording():
+            return self._read_live(wanted_bytes)
+        is_first_step = self._step == _current_step()
+        self._read_bytes += wanted_bytes if wanted_bytes >= 0 else self._size_bytes
+        if is_first_step and not self._is_writable and self._read_bytes * _SHARE_READ > self._size_bytes > 0:
+            self._look(Recorder.room_bytes())
+        position, past = self.tell(), recall(self._reads)
+        data = self._read_again(past[0][1], wanted_bytes) if past and past[0][0] == position else None
+        if data is None:
+            data = self._read_live(wanted_bytes)
+            entry: Any
+            if is_first_step and (self._is_copy or self._kept == _version(self.descriptor)):
+                entry = len(data)
+            elif is_first_step and self._is_too_large:
+                entry = Summary.of(data)
+            else:
+                entry = outside.keep(data)
+            record(self._reads, (position, entry))
+        outside.touch(len(data))
+        return data
+
+    def readall(self) -> bytes:
+        return self.read()
+
+    def readinto(self, buffer: Any) -> int:
+        with memoryview(buffer) as whole, whole.cast("B") as view:
+            data = self.read(len(view))
+            view[: len(data)] = data
+        return len(data)
+
+    def _read_live(self, wanted_bytes: int) -> bytes:
+        self._go_live()
+        if wanted_bytes >= 0:
+            return read(self.descriptor, wanted_bytes)
+        return io.FileIO(self.descriptor, closefd=False).readall()
+
+    def _read_again(self, entry: int | bytes | Summary, wanted_bytes: int) -> bytes:
+        position = self.tell()
+        if isinstance(entry, int):
+            data = _read_at(self.descriptor, entry, position)
+        elif (kept := outside.fetch(entry)) is not None:
+            data = kept
+            if self._is_copy:
+                pwrite(self.descriptor, data, position)
+        else:
+            assert isinstance(entry, Summary)
+            self._open_real()
+            data = _read_at(self.descriptor, entry.size_bytes, position)
+            if not entry.matches(data):
+                self._tell()
+        data = data if wanted_bytes < 0 else data[:wanted_bytes]
+        lseek(self.descriptor, position + len(data), os.SEEK_SET)
+        return data
+
+    def _look(self, limit_bytes: int) -> None:
+        """Records all that the file holds, or else enough to know it by."""
+        if self._has_looked:
+            return
+        self._has_looked, site = True, self._others ^ 1
+        if past := recall(site):
+            return self._look_again(past[0])
+        self._go_live()
+        size_bytes, _ = version = _version(self.descriptor)
+        if size_bytes > min(limit_bytes, Recorder.room_bytes()):
+            self._is_too_large = True
+            outside.touch_unrecorded()
+            record(site, _sight(self.descriptor))
+        else:
+            record(site, outside.keep(_read_at(self.descriptor, size_bytes, 0)))
+            self._kept = None if self._is_writable else version
+            outside.touch(size_bytes)
+
+    def _look_again(self, entry: bytes | Summary | _Sighting) -> None:
+        if isinstance(entry, _Sighting):
+            self._is_too_large = True
+            self._open_real()
+            if not self._is_writable and self._is_exposed and not entry.matches(_sight(self.descriptor)):
+                self._tell()
+        elif self._is_writable:
+            if not self._is_real and self._is_over():
+                _write_at(self.descriptor, outside.fetch(entry) or b"", 0)
+        else:
+            with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
+                summary, version = entry if isinstance(entry, Summary) else Summary.of(entry), _version(real.fileno())
+                if version[0] == summary.size_bytes and summary.matches(real.readall()):
+                    self._kept = version
+                    return self._take(real.fileno(), is_real=True)
+            if (content := outside.fetch(entry)) is None:
+                self._open_real()
+                return self._tell()
+            with io.FileIO(placeholder()) as copy:
+                _write_at(copy.fileno(), content, 0)
+                self._take(copy.fileno(), is_real=False)
+            self._is_copy = True
+
+    def write(self, data: Any) -> int:
+        with memoryview(data) as view:
+            data = view.tobytes() if not view.c_contiguous or not view.nbytes else view.cast("B")
+        self._is_changed = True
+        if not Recorder.is_recording():
+            self._go_live(may_create=True)
+            return write(self.descriptor, data)
+        if not self._is_author:
+            return self._write_once(data)
+        if not self._leaves_out(self.tell(), data):
+            return write(self.descriptor, data)
+        lseek(self.descriptor, len(data), os.SEEK_CUR)
+        return len(data)
+
+    def write_at(self, data: Any, offset: int) -> int:
+        position = lseek(self.descriptor, 0, os.SEEK_CUR)
+        lseek(self.descriptor, offset, os.SEEK_SET)
+        try:
+            return self.write(data)
+        finally:
+            lseek(self.descriptor, position, os.SEEK_SET)
+
+    def _leaves_out(self, position: int, data: Any) -> bool:
+        """For an author. If it does not, all is ready for the change."""
+        outside.touch()
+        if not self.is_lost and self._is_over():
+            return True
+        if not self.is_lost and Recorder.is_replaying():
+            if not (self._is_exposed and self._is_readable):  # A map may have been written over it since.
+                self._unsure.append((position, None if data is None else bytes(data)))
+            return True
+        outside.save_news()
+        self._go_live(may_create=True)
+        return False
+
+    def _write_once(self, data: Any) -> int:
+        """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
+        request = None
+        while self._logged_bytes <= self._total_bytes and (request := Request(self._writes)).is_logged:
+            past: _Written = request.outcome()
+            is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
+            self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
+            if self._flags & os.O_APPEND and not self.is_lost:
+                lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
+        if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
+            count = write(self.descriptor, data[:count]) if self.is_lost else count
+            lseek(self.descriptor, 0 if self.is_lost else count, os.SEEK_CUR)
+        else:
+            assert request is not None
+            self._go_live(may_create=True)
+            if self.is_trace:
+                count = request.carry_out(lambda: write(self.descriptor, data), self._written)
+                outside.save(waits=False)
+            else:
+                is_done = request.was_begun and self._was_appended(data, request.intent)
+                request.begin(fstat(self.descriptor).st_size)
+                count = request.carry_out(lambda: len(data) if is_done else self._write_now(data), self._written)
+            self._logged_bytes = self._total_bytes + count
+        self._total_bytes += count
+        return count
+
+    def _write_now(self, data: Any) -> int:
+        count = write(self.descriptor, data)
+        disks.sync(self.descriptor)
+        return count
+
+    def _written(self, count: int) -> _Written:
+        return _Written(self._token, self._total_bytes + count, count, self.tell())
+
+    def _was_appended(self, data: Any, size_bytes: int) -> bool:
+        """For an attempt that died in the very act, when the file had this size."""
+        if self._flags & os.O_APPEND:
+            with contextlib.suppress(OSError), io.FileIO(f"{_DESCRIPTORS}/{self.descriptor}") as file:
+                file.seek(size_bytes)
+                return data in file.readall()
+        return False
+
+    def truncate(self, size_bytes: int | None = None) -> int:
+        size_bytes, self._is_changed = self.tell() if size_bytes is None else size_bytes, True
+        if not Recorder.is_recording():
+            self._go_live()
+        elif self._is_author:
+            if self._leaves_out(size_bytes, None):
+                return self._resize_placeholder(size_bytes)
+        elif (request := Request(self._others ^ 2)).is_logged:
+            request.outcome()
+            if not self.is_lost:
+                return self._resize_placeholder(size_bytes)
+        else:
+            self._go_live()
+            request.begin()
+            request.carry_out(lambda: ftruncate(self.descriptor, size_bytes), lambda _: disks.sync(self.descriptor))
+            return size_bytes
+        ftruncate(self.descriptor, size_bytes)
+        return size_bytes
+
+    def _resize_placeholder(self, size_bytes: int) -> int:
+        if not self._is_real:
+            ftruncate(self.descriptor, size_bytes)
+        return size_bytes
+
+    def tell(self) -> int:
+        return lseek(self.descriptor, 0, os.SEEK_CUR)
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        if whence in (os.SEEK_SET, os.SEEK_CUR):
+            return lseek(self.descriptor, offset, whence)
+
+        def from_the_end() -> int:
+            self._go_live()
+            return lseek(self.descriptor, offset, whence)
+
+        position = outside.observe(self._others ^ 3, from_the_end) if Recorder.is_recording() else from_the_end()
+        return lseek(self.descriptor, position, os.SEEK_SET)
+
+    def fileno(self, *, is_kept: bool = False) -> int:
+        """Native code may now do anything with the file. If the number `is_kept`, it need not ask again."""
+        self._is_exposed, self._is_changed = True, self._is_writable
+        if not Recorder.is_recording():
+            self._go_live(may_create=self._is_writable)
+            return self.descriptor
+        if self._is_readable and self._step == _current_step():
+            had_looked = self._has_looked
+            self._look(_MAX_EXPOSED_BYTES)
+            outside.touch(0 if had_looked and self._is_too_large else self._size_bytes)
+        if not self._is_writable or (self._is_over() and not self.is_lost):
+            return self.descriptor
+        if self._is_readable:
+            self._unsure.clear()
+        if not Recorder.is_replaying() and self._ending is None:
+            if not self.is_trace:
+                outside.save_news()
+            self._go_live(may_create=True)
+        elif self._is_readable or is_kept:
+            with contextlib.suppress(FileNotFoundError):
+                self._open_real()
+        return self.descriptor
+
+    def _is_over(self) -> bool:
+        """Whether the log says that this step closed it, and that nothing could be written to it from then on."""
+        self._ending = self._ending or (recall(self._token) if self._is_writable else None)
+        return self._ending == (False,)
+
+    def close(self, close_descriptor: Any) -> None:
+        is_logged = Recorder.is_recording() and (self._is_over() or self._ending is not None)
+        is_news = self._is_changed and not is_logged
+        try:
+            if is_news and self._unsure and not Recorder.is_replaying():
+                with contextlib.suppress(FileNotFoundError):
+                    self._go_live()
+            is_unsaved = self._is_author or (self._is_exposed and not self.is_trace)
+            if is_news and is_unsaved and Recorder.is_recording():
+                disks.sync(self.descriptor)
+            is_mapped = is_news and self._is_exposed and self._is_readable and _is_mapped(self.inode)
+        finally:
+            if by_descriptor.get(self.descriptor) is self:
+                del by_descriptor[self.descriptor]
+            close_descriptor()
+        if is_news and is_unsaved and Recorder.is_recording():
+            record(self._token, is_mapped)
+            outside.save()
+
+    def _go_live(self, *, may_create: bool = False) -> None:
+        """What comes next is not in the log."""
+        if self._is_copy:
+            return self._leave_copy()
+        self._open_real(os.O_CREAT if may_create and (self._is_author or self._flags & os.O_CREAT) else 0)
+        unsure, self._unsure = self._unsure, []
+        for position, data in unsure:
+            ftruncate(self.descriptor, position) if data is None else _write_at(self.descriptor, data, position)
+
+    def _open_real(self, flags: int = 0) -> None:
+        if not self._is_real and self.path is not None and not (self._is_writable and disks.is_guarded):
+            with io.FileIO(open_for_real(self.path, self._flags & ~_CREATING | flags, 0o666)) as real:
+                self._take(real.fileno(), is_real=True)
+
+    def _leave_copy(self) -> None:
+        """If the real file has only grown. One that was replaced or removed stays as it was for whoever has it open."""
+        is_at_start = self.tell() == 0
+        if self._is_superseded and not is_at_start:
+            return
+        self._is_superseded = True
+        with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
+            size_bytes = fstat(self.descriptor).st_size
+            is_rewritten = is_at_start and fstat(real.fileno()).st_ino == self.first_inode
+            if is_rewritten or _read_at(real.fileno(), size_bytes, 0) == _read_at(self.descriptor, size_bytes, 0):
+                self._take(real.fileno(), is_real=True)
+
+    def _take(self, other: int, *, is_real: bool) -> None:
+        lseek(other, self.tell(), os.SEEK_SET)
+        os.dup2(other, self.descriptor, inheritable=os.get_inheritable(self.descriptor))
+        self.inode, self._is_real, self._is_copy = fstat(other).st_ino, is_real, False
+
+    def _tell(self) -> None:
+        if not self._has_told:
+            self._has_told = True
+            outside.report_change(f"the file {self._name}")
+
+
+def is_regular(descriptor: int) -> bool:
+    return stat.S_ISREG(fstat(descriptor).st_mode)
+
+
+def _current_step() -> bytes | None:
+    return branch.step if (branch := Recorder.branch()) else b""
+
+
+def _version(descriptor: int) -> tuple[int, int]:
+    status = fstat(descriptor)
+    return status.st_size, status.st_mtime_ns
+
+
+def _read_at(descriptor: int, size_bytes: int, position: int) -> bytes:
+    data = pread(descriptor, size_bytes, position)
+    while len(data) < size_bytes and (more := pread(descriptor, size_bytes - len(data), position + len(data))):
+        data += more
+    return data
+
+
+def _write_at(descriptor: int, data: bytes, position: int) -> None:
+    done_bytes = 0
+    while done_bytes < len(data):
+        done_bytes += pwrite(descriptor, memoryview(data)[done_bytes:], position + done_bytes)
+
+
+def _sight(descriptor: int) -> _Sighting:
+    status = fstat(descriptor)
+    size_bytes = status.st_size
+    offsets = [*range(0, size_bytes, max(size_bytes // _SAMPLES, _SAMPLE_BYTES)), max(size_bytes - _SAMPLE_BYTES, 0)]
+    samples = hashlib.sha1(b"".join(pread(descriptor, _SAMPLE_BYTES, offset) for offset in offsets)).digest()
+    return _Sighting(size_bytes, samples, status.st_ino, status.st_mtime_ns)
+
+
+def _is_mapped(inode: int) -> bool:
+    with unrecorded(), io.FileIO("/proc/self/maps") as regions:
+        text = regions.readall()
+    outside.touch(len(text))
+    return b" %d " % inode in text

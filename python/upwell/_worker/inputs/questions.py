@@ -1,0 +1,163 @@
+"""Questions about files and folders. A replay is given the answers that were given before."""
+
+from __future__ import annotations
+
+import functools
+import os
+from collections.abc import Callable, Iterator
+from types import FrameType
+from typing import Any
+
+from upwell._recording import site_of, unrecorded
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import disks, locations, outside, sites
+from upwell._worker.inputs.sites import Author
+
+_QUESTIONS = {
+    "os": "listdir stat lstat access readlink scandir",
+    "os.path": "exists lexists isfile isdir islink getsize getmtime realpath",
+    "glob": "glob iglob",
+    "pathlib.Path": "exists is_file is_dir is_symlink stat lstat iterdir glob rglob resolve readlink",
+}
+_OF_PRESENCE = "exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"
+_KERNEL_FOLDERS = "/proc/", "/sys/", "/dev/"
+_SYSTEM_FOLDERS = "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/"
+
+
+def install() -> None:
+    replace_all(_QUESTIONS, _asking)
+
+
+def replace_all(table: dict[str, str], wrap: Callable[[Any, str], Any]) -> None:
+    def replace(owner_name: str, names: str, module: Any) -> None:
+        owner = functools.reduce(getattr, owner_name.split(".")[1:], module)
+        for name in names.split():
+            real = getattr(owner, name)
+            stand_in = sites.replace(owner, name, wrap(real, name))
+            for able in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids:
+                if real in able:
+                    able.add(stand_in)
+
+    for owner_name, names in table.items():
+        when_imported(owner_name.partition(".")[0], functools.partial(replace, owner_name, names))
+
+
+def is_logged(path: str, author: Author, is_change: bool = False) -> bool:
+    """What describes the machine is not, nor what a package reads of its own installation."""
+    if (path.startswith(_KERNEL_FOLDERS) and not path.startswith("/dev/shm/")) or "/__pycache__" in path:
+        return False
+    if is_change or author is Author.USER:
+        return True
+    is_system = path.startswith(_SYSTEM_FOLDERS) and not path.startswith("/usr/src/")
+    return not is_system and not path.endswith(".py") and sites.author_of(path) is Author.USER
+
+
+def site_for(frame: FrameType, name: str, path: str, args: tuple[Any, ...], keywords: dict[str, Any]) -> int:
+    return sites.at(frame, name, path, outside.describe((args, sorted(keywords.items()))))
+
+
+def _asking(real: Any, name: str) -> Any:
+    is_lazy = name in ("iglob", "iterdir", "rglob") or (name == "glob" and real.__module__ != "glob")
+
+    def call(*args: Any, **keywords: Any) -> Any:
+        if args and type(args[0]) is str and args[0].startswith("/proc/"):
+            args = locations.present_path(args[0]), *args[1:]
+        if not (asker := outside.asker()):
+            return real(*args, **keywords)
+        subject = args[0] if args else next(iter(keywords.values()), None)
+        path = outside.path_of("." if subject is None else subject)
+        if not path or keywords.get("dir_fd") is not None or not is_logged(path, asker[1]):
+            return real(*args, **keywords)
+        site, ask = site_for(asker[0], name, path, args, keywords), functools.partial(real, *args, **keywords)
+        if name == "scandir":
+            return _Entries(outside.observe(site, lambda: list(map(_Entry.describe, ask()))))
+        if is_lazy:
+            return _each(site, ask)
+        if name not in _OF_PRESENCE:
+            return outside.observe(site, ask)
+        was_there, disk = outside.observe(site, lambda: (ask(), disks.disk_of(path)))
+        if not was_there or disks.is_remade(path) or not disks.is_lost(path, disk):
+            return was_there
+        with unrecorded():  # What was on a lost disk is gone, and must be made again.
+            return ask()
+
+    return call
+
+
+def _each(site: int, ask: Callable[[], Any]) -> Iterator[Any]:
+    """The items are listed at once, since what the step does with one may change the rest."""
+    yield from outside.observe(site, lambda: list(ask()))
+
+
+class _Entry:
+    """In place of `os.DirEntry`, which cannot be made."""
+
+    __slots__ = ("_inode", "_kinds", "_statuses", "name", "path")
+
+    @staticmethod
+    def describe(entry: Any) -> tuple[Any, ...]:
+        kinds = [entry.is_symlink(), entry.is_dir(follow_symlinks=False), entry.is_file(follow_symlinks=False)]
+        try:
+            kinds += entry.is_dir(), entry.is_file()
+        except OSError:  # A link that loops, or leads where it may not look.
+            kinds += False, False
+        return entry.name, entry.path, entry.inode(), bytes(kinds)
+
+    def __init__(self, name: Any, path: Any, inode: int, kinds: bytes) -> None:
+        self.name, self.path, self._inode, self._kinds = name, path, inode, kinds
+        self._statuses: dict[bool, os.stat_result] = {}
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        return os.DirEntry
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Entry, (self.name, self.path, self._inode, self._kinds)
+
+    def inode(self) -> int:
+        return self._inode
+
+    def is_symlink(self) -> bool:
+        return bool(self._kinds[0])
+
+    def is_dir(self, *, follow_symlinks: bool = True) -> bool:
+        return bool(self._kinds[3 if follow_symlinks else 1])
+
+    def is_file(self, *, follow_symlinks: bool = True) -> bool:
+        return bool(self._kinds[4 if follow_symlinks else 2])
+
+    def is_junction(self) -> bool:
+        return False
+
+    def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
+        follows = follow_symlinks and self.is_symlink()
+        if follows not in self._statuses:
+            site = site_of("entry", outside.path_of(self.path), follows)
+            self._statuses[follows] = outside.observe(site, lambda: os.stat(self.path, follow_symlinks=follows))
+        return self._statuses[follows]
+
+    def __fspath__(self) -> Any:
+        return self.path
+
+    def __repr__(self) -> str:
+        return f"<DirEntry {self.name!r}>"
+
+
+class _Entries:
+    def __init__(self, descriptions: list[tuple[Any, ...]]) -> None:
+        self._rest = iter(descriptions)
+
+    def __iter__(self) -> _Entries:
+        return self
+
+    def __next__(self) -> _Entry:
+        return _Entry(*next(self._rest))
+
+    def __enter__(self) -> _Entries:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._rest = iter(())

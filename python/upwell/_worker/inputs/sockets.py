@@ -1,0 +1,70 @@
+"""A conversation on a bare socket cannot be replayed. So a checkpoint goes with the reply, and a replay is checked."""
+
+from __future__ import annotations
+
+import hashlib
+import sys
+from typing import Any
+
+from upwell._native import Recorder
+from upwell._process import process
+from upwell._recording import replayed, site_of
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import commands, outside, sites
+from upwell._worker.overlap.spawning import here
+
+_RECEIVED = site_of("received")
+
+_received: Any = None
+"""A hash of all that an actor's running call has received on sockets."""
+
+
+def install() -> None:
+    when_imported("socket", _check_sockets)
+
+
+def end_call() -> None:
+    """A task needs no such check: what it has read matters only through its calls, and those are compared."""
+    global _received
+    if _received:
+        digest, _received = _received.digest(), None
+        if replayed(_RECEIVED, lambda: digest) != digest:
+            outside.report_change("what it received on a socket")
+
+
+def _check_sockets(socket: Any) -> None:
+    def note(data: Any) -> None:
+        global _received
+        actor = process.actor
+        if Recorder.is_recording():
+            commands.note_conversation()
+        if actor and not actor.overlap and (branch := Recorder.branch()) and not branch.id:
+            outside.touch_unrecorded()
+            _received = _received or hashlib.sha1()
+            _received.update(data)
+        elif here.strand and Recorder.is_recording() and sys._getframe(2).f_code.co_name != "_read_from_self":
+            here.strand.turns.warn_of_conversation("a socket")
+
+    def watch(cls: Any) -> None:
+        recv, recv_into = cls.recv, cls.recv_into
+
+        def receiving(self: Any, *args: Any, **keywords: Any) -> Any:
+            note(data := recv(self, *args, **keywords))
+            return data
+
+        def receiving_into(self: Any, buffer: Any, *args: Any, **keywords: Any) -> Any:
+            count = recv_into(self, buffer, *args, **keywords)
+            note(memoryview(buffer).cast("B")[:count])
+            return count
+
+        sites.replace(cls, "recv", receiving)
+        sites.replace(cls, "recv_into", receiving_into)
+
+    def connecting(self: Any, address: Any, real: Any = socket.socket.connect) -> None:
+        if Recorder.is_recording():
+            commands.note_conversation()
+        real(self, address)
+
+    sites.replace(socket.socket, "connect", connecting)
+    watch(socket.socket)
+    when_imported("ssl", lambda ssl: watch(ssl.SSLSocket))

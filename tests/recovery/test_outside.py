@@ -1,0 +1,296 @@
+"""What a step has done to files, other processes and servers is not done again by its replay."""
+
+import http.server
+import os
+import pathlib
+import sqlite3
+import ssl
+import subprocess
+import sys
+import tarfile
+import tempfile
+import threading
+import time
+import urllib.request
+import zipfile
+
+import numpy as np
+import pytest
+import requests
+
+import upwell
+from support import until
+
+from .test_inputs import append, run_through_a_death
+
+
+@pytest.fixture
+def folder(testbed):
+    (path := pathlib.Path(testbed.cluster.directory, "files")).mkdir()
+    return path
+
+
+def once(testbed, work, meanwhile=lambda: None):
+    """What `work` returns in a task that is killed after it. Its replay must return the same."""
+
+    def program(sink):
+        upwell.get(sink.add.remote(result := work()))
+        return result
+
+    returned, sent = run_through_a_death(testbed, 1, program, meanwhile=meanwhile)
+    assert [returned] == sent
+    return returned
+
+
+def write_by_descriptor(path):
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+    os.write(descriptor, b"first")
+    os.close(descriptor)
+
+
+def write_by_rename(path):
+    with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as file:
+        file.write("first")
+    os.replace(file.name, path)
+
+
+def write_an_archive(path):
+    with zipfile.ZipFile(path, "w") as archive:
+        archive.writestr("first", "first")
+
+
+def write_an_array(path):
+    with path.open("wb") as file:
+        np.save(file, np.ones(1000))
+
+
+def unpack(path):
+    with tempfile.TemporaryDirectory() as scratch:
+        pathlib.Path(scratch, "member").write_text("first")
+        with tarfile.open(f"{scratch}/all.tar", "w") as archive:
+            archive.add(f"{scratch}/member", path.name)
+        with tarfile.open(f"{scratch}/all.tar") as archive:
+            archive.extractall(path.parent, filter="data")
+
+
+def write_by_a_child(path):
+    with path.open("w") as file:
+        subprocess.Popen(["echo", "first"], stdout=file).wait()
+
+
+def write_and_stream(path):
+    with subprocess.Popen(f"date +%N | tee {path}; date +%N", shell=True, stdout=subprocess.PIPE) as child:
+        return list(child.stdout)
+
+
+def change_in_place(path):
+    os.truncate(path, 2), os.chmod(path, 0o600), os.utime(path, (1, 1))
+
+
+CHANGES = (
+    write_by_descriptor,
+    write_by_rename,
+    write_an_archive,
+    write_an_array,
+    unpack,
+    write_by_a_child,
+    write_and_stream,
+    change_in_place,
+)
+
+
+def test_no_way_of_changing_a_file_undoes_later_work(testbed, folder):
+    paths = {change: folder / change.__name__ for change in CHANGES}
+    paths[change_in_place].write_text("before")
+
+    def later_work():
+        for path in paths.values():
+            path.write_text("later")
+            path.chmod(0o640)
+
+    once(testbed, lambda: [change(path) for change, path in paths.items()], later_work)
+    found = {it.name: (it.read_bytes(), it.stat().st_mode & 0o777, it.stat().st_mtime > 1) for it in folder.iterdir()}
+    assert found == {path.name: (b"later", 0o640, True) for path in paths.values()}
+
+
+def test_scratch_that_has_been_removed_is_made_again_for_native_code(testbed, folder):
+    def work():
+        with tempfile.TemporaryDirectory(dir=folder) as scratch:
+            sqlite3.connect(f"{scratch}/table").execute("create table rows (x)")
+            subprocess.run(["cp", f"{scratch}/table", f"{scratch}/copy"], check=True)
+            tables = sqlite3.connect(f"{scratch}/copy").execute("select name from sqlite_master").fetchall()
+        (folder / "model").write_text("four")
+        with upwell.unrecorded():
+            model = (folder / "model").read_text()
+        (folder / "model").unlink()
+        with tempfile.TemporaryFile() as output:
+            subprocess.run(["date", "+%N"], stdout=output, check=True)
+            output.seek(0)
+            return tables, model, output.read()
+
+    assert once(testbed, work)[:2] == ([("rows",)], "four")
+    assert not os.listdir(folder)
+
+
+@pytest.mark.parametrize("mode", ["w", "w+", "a", "r+"])
+def test_a_file_that_was_still_open_goes_on_from_where_it_was(testbed, folder, mode):
+    (folder / "draft").touch()
+
+    def program(sink):
+        with open(folder / "draft", mode) as file:
+            for row in range(6):
+                print(row, file=file, flush=row % 2)
+                if row == 1:
+                    subprocess.run(["echo", "child"], stdout=file, check=True)
+                    os.rename(folder / "draft", folder / "rows")
+                upwell.get(sink.add.remote(row))
+                while row == 4 and not upwell.get(sink.has_opened.remote()):
+                    time.sleep(0.05)
+
+    run_through_a_death(testbed, 5, program)
+    assert {path.name: path.read_text().split() for path in folder.iterdir()} == {"rows": [*"01", "child", *"2345"]}
+
+
+def test_writes_that_died_in_a_machines_cache_are_made_again(testbed, folder):
+    def program(sink):
+        with open(folder / "rows", "w") as file:
+            print("early", file=file, flush=True)
+            upwell.get(sink.add.remote(None))
+            while not upwell.get(sink.has_opened.remote()):
+                time.sleep(0.05)
+            print("late", file=file)
+
+    run_through_a_death(testbed, 1, program, meanwhile=lambda: os.truncate(folder / "rows", 0))
+    assert (folder / "rows").read_text() == "early\nlate\n"
+
+
+@pytest.mark.parametrize("max_concurrency", [1, 2])
+def test_a_file_that_is_open_across_calls_is_written_once(testbed, folder, max_concurrency):
+    @upwell.remote(max_concurrency=max_concurrency)
+    class Scribe:
+        def __init__(self):
+            self.log = open(folder / "log", "a")  # noqa: SIM115
+
+        def begin(self, text):
+            self.draft = open(folder / "draft", "w")  # noqa: SIM115
+            print(text, end="", file=self.draft, flush=True)
+            os.fsync(self.draft.fileno())
+
+        def end(self, number):
+            self.draft.close()
+            print(number, file=self.log, flush=True)
+
+    scribe = Scribe.remote()
+    for number, text in enumerate(["a long first draft", "second"]):
+        upwell.get(scribe.begin.remote(text)), upwell.get(scribe.end.remote(number))
+    append(folder / "draft", ", edited")
+    testbed.kill_node_of("Scribe")
+    upwell.get(scribe.end.remote(2))
+    assert ((folder / "log").read_text(), (folder / "draft").read_text()) == ("0\n1\n2\n", "second, edited")
+
+
+def test_an_actors_own_thread_moves_each_file_once(testbed, folder):
+    for name in "abc":
+        (folder / name).write_text(name)
+
+    @upwell.remote
+    class Collector:
+        def __init__(self):
+            self.seen = []
+            threading.Thread(target=self._collect).start()
+
+        def _collect(self):
+            for path in sorted(folder.iterdir()):
+                self.seen.append(path.read_text())
+                path.unlink()
+
+        def read(self):
+            return self.seen
+
+    collector = Collector.remote()
+    until(lambda: not os.listdir(folder))
+    testbed.kill_node_of("Collector")
+    until(lambda: len(upwell.get(collector.read.remote())) == 3)
+    assert upwell.get(collector.read.remote()) == list("abc")
+
+
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_requests_need_no_server_and_are_told_apart_by_their_bodies(testbed, folder, scheme):
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"])) + os.urandom(8).hex().encode()
+            self.send_response(200)
+            if self.path == "/stream":
+                self.send_header("Transfer-Encoding", "chunked")
+                body = b"".join(b"%x\r\n%s\r\n" % (len(piece), piece) for piece in (body + b"\n", body * 9000, b""))
+            else:
+                self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    key, certificate = folder / "key", folder / "certificate"
+    if scheme == "https":
+        request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+        subprocess.run(["openssl", *request.split(), "-keyout", key, "-out", certificate], check=True)
+        (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(certificate, key)
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    url = f"{scheme}://127.0.0.1:{server.server_port}"
+
+    def work():
+        with requests.Session() as session:
+            session.trust_env, session.verify = False, str(certificate)
+            with upwell.unrecorded():
+                is_cold = (folder / "killed").exists()
+            for body in ["cached"] * (not is_cold) + ["wanted"]:
+                answer = session.post(url, body).text
+            lines = list(session.post(f"{url}/stream", "x", stream=True).iter_lines())
+        trust = ssl.create_default_context(cafile=certificate) if scheme == "https" else None
+        return answer, lines, urllib.request.urlopen(url, b"plain", context=trust).read()
+
+    def stop():
+        server.shutdown(), server.server_close(), (folder / "killed").touch()
+
+    answer, lines, plain = once(testbed, work, stop)
+    assert answer.startswith("wanted") and lines[1] == lines[0] * 9000 and plain.startswith(b"plain")
+
+
+COUNTING_SERVER = """
+import http.server, itertools, sys
+counts = itertools.count(1)
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(1), self.send_response(200), self.end_headers(), self.wfile.write(b"%d" % next(counts))
+server = http.server.HTTPServer(("127.0.0.1", int(sys.argv[1])), Handler)
+print("ready", flush=True)
+server.serve_forever()
+"""
+
+
+def test_a_server_that_is_a_child_is_started_again_and_sent_the_same(testbed):
+    with http.server.HTTPServer(("127.0.0.1", 0), http.server.BaseHTTPRequestHandler) as probe:
+        port = probe.server_port
+
+    def program(sink):
+        child = subprocess.Popen([sys.executable, "-c", COUNTING_SERVER, str(port)], stdout=subprocess.PIPE)
+        child.stdout.readline()
+        for number in range(4):
+            upwell.get(sink.add.remote(int(urllib.request.urlopen(f"http://127.0.0.1:{port}", b"x").read())))
+            while number == 1 and not upwell.get(sink.has_opened.remote()):
+                time.sleep(0.05)
+        child.kill()
+
+    assert run_through_a_death(testbed, 2, program)[1] == [1, 2, 3, 4]
+
+
+def test_a_pipeline_of_children_is_replayed(testbed):
+    def work():
+        first = subprocess.Popen(["seq", "100000"], stdout=subprocess.PIPE)
+        count = subprocess.check_output(["wc", "-l"], stdin=first.stdout)
+        sorter = subprocess.Popen(["sort", "-R"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        return int(count), first.wait(), sorter.communicate("\n".join("abcdefgh"))[0], os.popen("date +%N").read()
+
+    assert once(testbed, work)[:2] == (100000, 0)
