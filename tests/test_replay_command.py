@@ -225,3 +225,28 @@ def test_few_of_like_failures_are_kept_and_old_ones_are_dropped(own_cluster):
     failure_of(upwell.remote(lambda: [][0]).remote())
     until(lambda: len(kept()) == 1)
     assert "there is no recording" in replay(own_cluster, names.pop()).stderr
+
+
+AS_ANOTHER_USER = "unshare --user --map-root-user sh {}"
+
+
+@pytest.mark.parametrize("manner", ["privileged", "unprivileged", "forbidden", "real"])
+def test_what_is_not_in_the_recording_changes_no_file_unless_that_is_asked_for(on_cluster, tmp_path, manner):
+    (folder := tmp_path / "results").mkdir()
+
+    @upwell.remote(deterministic=True)
+    def overwrite():
+        subprocess.run(f"echo early > {folder}/by_child", shell=True, check=True)
+        (folder / "by_python").write_text("early")
+        raise ValueError((folder / "by_python").read_text())
+
+    _, name = failure_of(overwrite.remote())
+    for path in folder.iterdir():
+        path.write_text("later")
+    limit = "echo 0 > /proc/sys/user/max_mnt_namespaces\n" * (manner == "forbidden")
+    (tmp_path / "start").write_text(f'{limit}exec setpriv --bounding-set -sys_admin "$@"')
+    flags = {"privileged": [], "real": ["--real-files"]}.get(manner)
+    under = ["--under", AS_ANOTHER_USER.format(tmp_path / "start")]
+    done = replay(on_cluster, name, "--no-debugger", *(under if flags is None else flags))
+    assert ("--real-files" if manner == "forbidden" else "ValueError: early") in done.stderr.splitlines()[-1]
+    assert {path.read_text().strip() for path in folder.iterdir()} == {"early" if manner == "real" else "later"}

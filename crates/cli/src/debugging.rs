@@ -54,6 +54,9 @@ pub struct Replay {
     /// Only run it. The exit status is 0 if it no longer fails
     #[arg(long, conflicts_with = "step")]
     no_debugger: bool,
+    /// Let it change this machine's files. Otherwise it has a private view of them, which is thrown away
+    #[arg(long)]
+    real_files: bool,
     /// Start Python by way of this command, such as 'gdb --args' or 'valgrind'
     #[arg(long, value_name = "COMMAND")]
     under: Option<String>,
@@ -125,6 +128,7 @@ fn replay(args: &Replay, python: &Python) -> Result<(), Error> {
     command.args(words).env("UPWELL_SOCKET", socket);
     command.env("UPWELL_REPLAY", format!("{manner} {}", playback.failed.result(0))).env_remove("UPWELL_ADDRESS");
     command.envs(WORKER_ENVIRONMENT.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
+    command.env_remove("UPWELL_REAL_FILES").envs(args.real_files.then_some(("UPWELL_REAL_FILES", "1")));
     let mut worker = command.spawn().at(&program)?;
     // SAFETY: no handler is installed. Ctrl-C is for the debugger, which has been started with the usual action.
     unsafe { libc::signal(libc::SIGINT, libc::SIG_IGN) };

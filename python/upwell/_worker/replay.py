@@ -4,7 +4,7 @@ import faulthandler
 import os
 import sys
 
-from upwell._worker import debugger
+from upwell._worker import debugger, sandbox
 from upwell._worker.__main__ import preload
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
@@ -12,6 +12,8 @@ from upwell._worker.surroundings import Surroundings
 
 def main() -> None:
     os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "off"
+    if "UPWELL_REAL_FILES" not in os.environ:
+        sandbox.enter()
     faulthandler.enable()
     preload()
     streams = sys.stdout, sys.stderr
