@@ -8,6 +8,7 @@ mod author;
 mod caller;
 mod error;
 mod inputs;
+mod long_wait;
 mod session;
 mod state;
 mod threads;

@@ -22,6 +22,7 @@ use upwell_session::{
 };
 
 use crate::author::Author;
+use crate::long_wait::{PART_OBJECTS, wait_in_parts};
 use crate::state::State;
 use crate::threads::alarm::Bell;
 use crate::threads::context::Contexts;
@@ -267,6 +268,11 @@ impl Session {
         count: usize,
         timeout: Option<Duration>,
     ) -> Result<Vec<u32>, Error> {
+        if objects.len() > PART_OBJECTS {
+            return wait_in_parts(objects, count, timeout, |part, count, timeout| {
+                self.wait(host, part, count, timeout)
+            });
+        }
         let (mut state, context) = (self.author.exchange.open()?, self.author.contexts.get());
         let wait = Wait::new(state.now(), &mut state.session, context, objects, count, timeout, false);
         Ok(self.author.exchange.drive(host, state, wait)??)

@@ -61,3 +61,59 @@ pub fn read(path: &Path) -> io::Result<Bytes> {
     file.read_to_end(&mut bytes)?;
     Ok(bytes.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use upwell_protocol::*;
+    use upwell_store::copies::{Copies, Event, Limits};
+
+    use super::*;
+
+    /// Writes the log of a lone primary, in several files.
+    fn write_log(folder: &Path) {
+        let me = Peer { node: NodeId(0), incarnation: Incarnation(0), address: ([127, 0, 0, 1], 1).into() };
+        let limits = Limits { segment_bytes: 1_000, ..Limits::default() };
+        let mut copies = Copies::with_limits(me, Files::new(), &[], Time(0), limits);
+        let config = ShardConfig { epoch: Epoch(1), primary: Some(me), ..ShardConfig::default() };
+        let view = View {
+            version: 1,
+            charter: Charter { durability: Durability::Disk, copies: 1, retention_s: 0 },
+            registry: ShardId(0),
+            members: Default::default(),
+            shards: [(ShardId(0), Arc::new(config))].into_iter().collect(),
+            voters: Vec::new(),
+            schedulers: Vec::new(),
+        };
+        copies.handle_view(Time(0), &Arc::new(view));
+        for _ in 0..10 {
+            let mut events = Vec::new();
+            copies.append(ShardId(0), &[7u8; 300][..].to_vec());
+            copies.flush(Time(0), ShardId(0));
+            copies.poll(Time(0), &mut events);
+            for event in events {
+                match event {
+                    Event::Disk(DiskOp::Append { file, bytes }) => {
+                        let before = fs::read(folder.join(&file)).unwrap_or_default();
+                        fs::write(folder.join(file), [&before, &bytes[..]].concat()).unwrap();
+                    }
+                    Event::Disk(DiskOp::Sync { ticket }) => copies.handle_synced(Time(0), ticket),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_bad_byte_is_found_even_in_the_last_frame_of_a_file() {
+        let folder = tempfile::tempdir().unwrap();
+        write_log(folder.path());
+        assert_eq!(find_damage(folder.path(), || true), None);
+        let path = folder.path().join("0000000001.wal");
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(find_damage(folder.path(), || true).as_deref(), Some("0000000001.wal"));
+    }
+}

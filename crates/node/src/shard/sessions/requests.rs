@@ -335,9 +335,12 @@ impl Desk<'_> {
 
     /// A step may read a ref that an earlier one left in a global variable, and that nothing here holds any more.
     fn hold_strays(&mut self, cx: &mut Context, by: By, objects: &[ObjectId]) {
+        if !matches!(by, By::Step { .. }) {
+            return;
+        }
         let strays: Vec<_> =
             objects.iter().copied().filter(|id| !self.ledger.tables().objects().contains(*id)).collect();
-        if matches!(by, By::Step { .. }) && !strays.is_empty() {
+        if !strays.is_empty() {
             self.ledger.commit(cx, borrow_route::hold(cx, self.ledger, by, strays));
         }
     }
