@@ -25,5 +25,7 @@ logged calls was not back after 45 s. With letters sent in parts of 128 KB, and 
 while it is allocating, so a quiet node now asks it to, every 5 s: 57 MB. Shared memory that has gone unused for 5 to
 10 s is given back by the megabyte. Doing so at once would make every blob pay for fresh pages.
 
-**Still done in one turn:** a `get` or a release of very many refs, the growth of a hash table, and encoding or decoding the entries
+Gets, waits and releases of very many refs [go in parts](bugs/S14-very-many-refs.md).
+
+**Still done in one turn:** storing one value with very many refs in it, the growth of a hash table, and encoding or decoding the entries
 of a [long history](long-histories.md).

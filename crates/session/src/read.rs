@@ -16,8 +16,8 @@ use crate::{Answer, Context, Delivery, Operation, Progress, Question, ReadError,
 const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
 /// A long list is asked for in parts. One that takes longer than this may be waiting for an error in a later part...
 const PART_PATIENCE: Duration = Duration::from_secs(1);
-/// ...so the node is then told of as many as this.
-const MAX_OBJECTS_WATCHED: usize = 1 << 22;
+/// ...so the node is then told of the others too, so many at a time, since it looks at them in one turn.
+const OBJECTS_WATCHED: usize = 1 << 18;
 
 /// As [`Op::Wait`]. Its output is the indices of at most `count` objects that are ready, in ascending order.
 #[derive(Debug)]
@@ -196,6 +196,8 @@ struct Fetch {
     lacking: Vec<ObjectId>,
     /// The first of those.
     fetched: Vec<Delivery>,
+    /// How many of the others the node has been told of so far.
+    watched: usize,
     /// For the next, as many as fit in a reply.
     question: Option<Question>,
 }
@@ -204,7 +206,7 @@ impl Fetch {
     fn new(session: &mut Session<impl RecordedInputs>, context: Context, objects: &[ObjectId]) -> Self {
         let at_hand = at_hand(session, objects);
         let lacking = objects.iter().zip(&at_hand).filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
-        Fetch { context, at_hand, lacking, fetched: Vec::new(), question: None }
+        Fetch { context, at_hand, lacking, fetched: Vec::new(), watched: 0, question: None }
     }
 }
 
@@ -228,7 +230,13 @@ impl Operation for Fetch {
                 }
             };
             self.question = match answer {
-                Ok(None) => ask(session, rest.iter().chain(before).copied().take(MAX_OBJECTS_WATCHED).collect(), None),
+                Ok(None) => {
+                    let (others, count) = (rest[part.len()..].iter().chain(before), self.lacking.len() - part.len());
+                    let watched = others.cycle().skip(self.watched % count.max(1)).take(count.min(OBJECTS_WATCHED));
+                    self.watched += OBJECTS_WATCHED;
+                    let deadline = (count > OBJECTS_WATCHED).then(|| now + PART_PATIENCE);
+                    ask(session, part.iter().chain(watched).copied().collect(), deadline)
+                }
                 Ok(Some(Answer::Values(mut values))) if values.len() >= part.len() => {
                     values.truncate(part.len());
                     if self.fetched.is_empty() {

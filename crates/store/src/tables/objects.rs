@@ -13,6 +13,9 @@ use upwell_protocol::{ActorId, Blob, BlobId, CallerId, Failure, Lsn, Map, Object
 use super::actor::Turn;
 use super::debts::Debts;
 
+/// One value, or one lease, may have millions of holds, and a node is silent while it applies a record.
+const MOST_RELEASED_AT_ONCE: usize = 1 << 17;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Objects {
     shard: ShardId,
@@ -311,13 +314,12 @@ impl Objects {
 
     pub(super) fn release_all(&mut self, ids: impl IntoIterator<Item = ObjectId>) {
         // A chain of values may be as long as a run, so this must not recurse.
-        let mut inner = Vec::new();
-        for id in ids {
+        let (mut ids, mut inner) = (ids.into_iter(), Vec::new());
+        for _ in 0..MOST_RELEASED_AT_ONCE {
+            let Some(id) = inner.pop().or_else(|| ids.next()) else { return };
             self.release_one(id, &mut inner);
-            while let Some(id) = inner.pop() {
-                self.release_one(id, &mut inner);
-            }
         }
+        self.put_off.extend(ids.chain(inner));
     }
 
     pub(super) fn release_gradually(&mut self, ids: impl IntoIterator<Item = ObjectId>, ration: usize) {
@@ -446,5 +448,29 @@ impl Objects {
         let turn = **next;
         next.number += 1;
         turn
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use upwell_protocol::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn the_refs_in_a_huge_value_are_let_go_over_several_records() {
+        let caller = CallerId { shard: ShardId(0), epoch: Epoch(1), serial: 0 };
+        let id = |position| TaskId { caller, position }.result(0);
+        let refs: Vec<_> = (1..3 * MOST_RELEASED_AT_ONCE as u64).map(id).collect();
+        let mut objects = Objects::new(ShardId(0));
+        refs.iter().chain([&id(0)]).for_each(|id| objects.create(*id));
+        objects.seal(id(0), Value { refs: refs.clone(), ..Value::done() }, Marks::default());
+        refs.chunks(1_000).for_each(|part| objects.release_all(part.iter().copied()));
+        objects.release_all([id(0)]);
+        assert_eq!(objects.count(), 2 * MOST_RELEASED_AT_ONCE);
+        while objects.owes() {
+            objects.settle(usize::MAX);
+        }
+        assert_eq!(objects.count(), 0);
     }
 }
