@@ -871,21 +871,36 @@ def test_a_worker_that_dies_after_a_call_has_followed_its_change_is_not_warned_o
     assert len(cut_short(testbed, spill, testbed.kill_worker_of)) == 1 and not testbed.warnings()
 
 
-def test_a_call_that_was_cut_short_after_writing_to_a_map_is_warned_of(testbed):
+@pytest.mark.parametrize("takes_node", [True, False])
+def test_a_call_that_was_cut_short_adds_to_a_map_once_and_keeps_what_others_wrote(testbed, takes_node):
     path = pathlib.Path(testbed.cluster.directory, "visits")
+
+    @upwell.remote
+    def contribute():
+        np.memmap(path, np.int64, "r+")[1] = 10
 
     @upwell.remote
     class Tally:
         def __init__(self):
-            self.visits = np.memmap(path, np.int64, "w+", shape=(1,))
+            self.visits = np.memmap(path, np.int64, "w+", shape=(3,))
 
         def add(self):
             self.visits[0] += 1
-            time.sleep(3600 * (self.visits[0] == 1))
+            upwell.get(contribute.remote())
+            self.visits[0] += self.visits[1]
+            with upwell.unrecorded():
+                while not path.with_name("killed").exists():
+                    time.sleep(0.01)
 
-    upwell.get((tally := Tally.remote()).__ray_ready__.remote())
-    ref = tally.add.remote()
-    until(lambda: np.fromfile(path, np.int64)[0])
-    testbed.kill_node_of("Tally")
+        def read(self):
+            return self.visits.tolist()
+
+    ref = (tally := Tally.remote()).add.remote()
+    until(lambda: path.exists() and np.fromfile(path, np.int64)[:1].tolist() == [11])
+    np.memmap(path, np.int64, "r+")[2] = 7
+    (testbed.kill_node_of if takes_node else testbed.kill_worker_of)("Tally")
+    path.with_name("killed").touch()
     upwell.get(ref)
-    assert str(path) in testbed.warnings()[0]
+    assert upwell.get(tally.read.remote()) == np.fromfile(path, np.int64).tolist() == [11, 10, 7]
+    upwell.get(tally.add.remote())
+    assert np.fromfile(path, np.int64).tolist() == [22, 10, 7]

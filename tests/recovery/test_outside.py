@@ -294,3 +294,23 @@ def test_a_pipeline_of_children_is_replayed(testbed):
         return int(count), first.wait(), sorter.communicate("\n".join("abcdefgh"))[0], os.popen("date +%N").read()
 
     assert once(testbed, work)[:2] == (100000, 0)
+
+
+def test_a_task_adds_to_a_map_once(testbed, folder):
+    np.zeros(2, np.int64).tofile(path := folder / "counts")
+
+    def program(sink):
+        np.memmap(path, np.int64, "r+")[1] += 1
+        sink.add.remote(None)
+        counts = np.memmap(path, np.int64, "r+")
+        for number in range(6):
+            counts[0] += 1
+            upwell.get(sink.add.remote(int(counts[0])))
+            while number == 3 and not upwell.get(sink.has_opened.remote()):
+                time.sleep(0.05)
+
+    def add_later():
+        np.memmap(path, np.int64, "r+")[1] += 100
+
+    assert run_through_a_death(testbed, 5, program, meanwhile=add_later)[1] == [None, 1, 2, 3, 4, 5, 6]
+    assert np.fromfile(path, np.int64).tolist() == [6, 101]

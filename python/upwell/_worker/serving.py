@@ -28,6 +28,7 @@ from upwell._recording import told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, randomness
 from upwell._worker.actors import HostedActor
+from upwell._worker.inputs import maps
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -169,6 +170,8 @@ class Worker:
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
+                    if maps.paths:
+                        maps.begin_call()
                     if process.actor.midway is not None:
                         function, args = process.actor.go_on, pickle.dumps((label,))
                 if "torch" in sys.modules:
@@ -199,6 +202,7 @@ class Worker:
             digest_of = FAILED
 
         actor = process.actor
+        maps.end_call()
         if actor is not None:
             if actor.background is not None:
                 actor.background.end_call()

@@ -1,4 +1,4 @@
-# Bug F6: open.
+# Bug F6: fixed.
 """A small actor counts visits in a memory map that nobody else writes. Its node dies after a call has counted, and
 before it answers. The re-run counts again. Right: five calls answer 1 to 5."""
 

@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 from upwell._native import address_of, digest
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints import contents
-from upwell._worker.inputs import handles
+from upwell._worker.inputs import handles, maps
 
 BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
 _MAX_COMPARED_BYTES = 32 << 20
@@ -259,7 +259,9 @@ def _read_map(mapping: Mapping, size_bytes: int, position: int, read: contents.C
 
 
 def _fingerprint(memory: mmap.mmap) -> bytes | None:
-    return digest((0, [b"N."], [memoryview(memory)], [])) if len(memory) <= _MAX_COMPARED_BYTES else None
+    return (
+        digest((0, [b"N."], [memoryview(memory)], [])) if maps.MAX_BYTES < len(memory) <= _MAX_COMPARED_BYTES else None
+    )
 
 
 overwritten: list[str] = []
@@ -270,7 +272,8 @@ def _map(mapping: Mapping, size_bytes: int, position: int, fingerprint: bytes | 
     assert mapping.path is not None
     with io.FileIO(mapping.path, "r+") as file:
         memory = mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_WRITE, offset=mapping.offset)
-    if fingerprint is None or fingerprint != _fingerprint(memory):
+    maps.paths.add(mapping.path)
+    if size_bytes > maps.MAX_BYTES and (fingerprint is None or fingerprint != _fingerprint(memory)):
         overwritten.append(mapping.path)
     memory.seek(position)
     return memory

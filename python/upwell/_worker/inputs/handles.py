@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import disks, outside
+from upwell._worker.inputs import disks, maps, outside
 from upwell._worker.inputs.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -365,6 +365,9 @@ class Handle:
     def fileno(self, *, is_kept: bool = False) -> int:
         """Native code may now do anything with the file. If the number `is_kept`, it need not ask again."""
         self._is_exposed, self._is_changed = True, self._is_writable
+        if self._is_readable and self._is_writable and self.path and not self.is_lost:
+            with unrecorded():
+                maps.paths.add(os.path.realpath(self.path))
         if not Recorder.is_recording():
             self._go_live(may_create=self._is_writable)
             return self.descriptor
@@ -408,6 +411,8 @@ class Handle:
         if is_news and is_unsaved and Recorder.is_recording():
             record(self._token, is_mapped)
             outside.save()
+        if is_mapped or self._ending == (True,):
+            maps.begin_call()
 
     def _go_live(self, *, may_create: bool = False) -> None:
         """What comes next is not in the log."""
