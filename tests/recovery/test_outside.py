@@ -1,5 +1,6 @@
 """What a step has done to files, other processes and servers is not done again by its replay."""
 
+import fcntl
 import http.server
 import os
 import pathlib
@@ -314,3 +315,24 @@ def test_a_task_adds_to_a_map_once(testbed, folder):
 
     assert run_through_a_death(testbed, 5, program, meanwhile=add_later)[1] == [None, 1, 2, 3, 4, 5, 6]
     assert np.fromfile(path, np.int64).tolist() == [6, 101]
+
+
+def test_a_lock_that_was_held_at_the_death_is_held_again(testbed, folder):
+    def is_taken():
+        with upwell.unrecorded(), open(folder / "lock", "a") as other:
+            try:
+                fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+        return False
+
+    def program(sink):
+        os.makedirs(name=folder, exist_ok=True)
+        with open(folder / "lock", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            upwell.get(sink.add.remote(None))
+            while not upwell.get(sink.has_opened.remote()):
+                time.sleep(0.05)
+            return is_taken()
+
+    assert run_through_a_death(testbed, 1, program)[0]

@@ -79,7 +79,9 @@ class _Change:
         self._name, self._act, self._path = name, act, path
         self._removed = path if name in _REMOVERS else source
         self._is_move = source is not None
-        exist_ok = act.keywords.get("exist_ok", act.args[-1] is True or (name == "touch" and all(act.args[2:])))
+        exist_ok = act.keywords.get(
+            "exist_ok", any(it is True for it in act.args[-1:]) or (name == "touch" and all(act.args[2:]))
+        )
         self._is_exclusive = name in _MAKERS and not exist_ok and not act.keywords.get("dirs_exist_ok")
 
     def make(self, request: Request) -> Any:

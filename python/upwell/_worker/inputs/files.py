@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import builtins
 import contextlib
+import fcntl
 import functools
 import io
 import os
@@ -61,6 +62,8 @@ def install() -> None:
         sites.replace(os, name, _by_handle(getattr(os, name), use))
     real_close = os.close
     sites.replace(os, "close", _by_handle(real_close, lambda it: it.close(lambda: real_close(it.descriptor))))
+    for name in "flock", "lockf":
+        sites.replace(fcntl, name, _locking(getattr(fcntl, name)))
     questions.install()
     changes.install()
     when_imported("tempfile", _record_temporary_files)
@@ -76,6 +79,16 @@ def _by_handle(real: Any, use: Any) -> Any:
         return real(*args, **keywords)
 
     return call
+
+
+def _locking(real: Any) -> Any:
+    def lock(file: Any, operation: int, *args: Any) -> None:
+        handle = handles.find(file.fileno() if hasattr(file, "fileno") else file) if Recorder.is_recording() else None
+        if handle is None:
+            return real(file, operation, *args)  # type: ignore[no-any-return]
+        handle.lock(lambda operation: real(handle.descriptor, operation, *args), operation)
+
+    return lock
 
 
 def _open_object(

@@ -7,6 +7,7 @@ something that is not in the log. Only then does the real file take that number 
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import hashlib
 import io
 import os
@@ -387,6 +388,19 @@ class Handle:
             with contextlib.suppress(FileNotFoundError):
                 self._open_real()
         return self.descriptor
+
+    def lock(self, take: Any, operation: int) -> None:
+        """One that was refused is refused again. One that was given is taken again, unless the file was closed."""
+        if not (request := Request(self._others ^ 4)).is_logged:
+            self._go_live()
+            request.carry_out(lambda: take(operation))
+            return
+        request.outcome()
+        if not self._is_over():
+            with contextlib.suppress(FileNotFoundError):
+                if self._is_writable:
+                    self._open_real()
+            take(operation & ~fcntl.LOCK_NB)
 
     def _is_over(self) -> bool:
         """Whether the log says that this step closed it, and that nothing could be written to it from then on."""

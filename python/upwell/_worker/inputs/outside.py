@@ -118,7 +118,10 @@ class Request:
         return value
 
     def end(self, entry: Any) -> None:
-        whole = pickle.dumps(entry)
+        try:
+            whole = pickle.dumps(entry)
+        except Exception:  # It has a path of a class that only this process knows.
+            return touch_unrecorded()
         kept = Recorder.keep(whole) if len(whole) > _INLINE_BYTES else None
         Recorder.record(self._site, pickle.dumps(_Large(kept)) if kept else whole)
         if self.was_begun:

@@ -9,6 +9,7 @@ import contextlib
 import copy
 import functools
 import io
+import os
 import socket
 import time
 import zlib
@@ -41,6 +42,14 @@ class _NoSocket:
 
     def __getattr__(self, _name: str) -> Any:
         return lambda *_: None
+
+    @functools.cached_property
+    def _silence(self) -> io.FileIO:
+        return io.FileIO(os.eventfd(0))
+
+    def fileno(self) -> int:
+        """A client may wait a moment for an early answer, as to `Expect: 100-continue`."""
+        return self._silence.fileno()
 
 
 class _Exchange:
