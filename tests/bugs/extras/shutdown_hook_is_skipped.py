@@ -1,4 +1,4 @@
-# Bug G13: open.
+# Bug G13: fixed.
 """An actor buffers rows, and writes them out in `__ray_shutdown__`. Its last handle is dropped while it waits for a
 core, after its node's death. The hook never runs, and nothing is said. The actor should be recovered, and its
 acknowledged rows written."""

@@ -1,4 +1,4 @@
-# Bug G13: open.
+# Bug G13: fixed.
 """An actor writes out its results in `__ray_shutdown__`. Its node dies, and the last handle is dropped while its
 calls are being run again. The hook never runs. The file should have every acknowledged result."""
 

@@ -201,7 +201,7 @@ impl Shard {
             }
             Effect::Dismissed(actor) => {
                 if let Some(worker) = executor.worker_of(actor) {
-                    self.interruptions.dismiss(cx, executor, worker);
+                    self.interruptions.dismiss(cx, worker);
                 }
             }
             Effect::Cancelled(step) => self.interruptions.cancel(step),

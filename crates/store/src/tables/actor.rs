@@ -16,6 +16,8 @@ pub struct Actor {
     /// Its checkpoint is an image of its process.
     pub is_image: bool,
     pub death: Option<Failure>,
+    /// Its last handle has gone. It lives on only until a worker has its state, and can run its hooks.
+    pub is_dismissed: bool,
     /// How often it has lost its worker or its machine. Only watchers read this.
     pub restarts: u32,
     /// For each calling shard, the call that is due next.
@@ -51,6 +53,7 @@ impl Actor {
             checkpoint: None,
             is_image: false,
             death: None,
+            is_dismissed: false,
             restarts: 0,
             due: BTreeMap::new(),
             early: BTreeMap::new(),

@@ -22,13 +22,17 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
     };
     let state = job.actor.as_ref().expect("it is an actor");
     match (errand, state.death.clone()) {
-        (Errand::End, _) => {
-            let (death, trail) = (state.died("its last handle was dropped"), state.trail.clone());
+        (Errand::End, death) => {
             let says_farewell = state.spec.extras.as_ref().is_some_and(|extras| extras.says_farewell);
-            d.effects.extend((says_farewell && state.death.is_none()).then_some(Effect::Dismissed(actor.task)));
-            bury(d, actor.task, death, None);
-            d.tables.jobs.remove(&actor.task);
-            trail.into_iter().for_each(|shard| d.send(shard, Letter::Forget(actor)));
+            if !says_farewell || death.is_some() || !job.has_state() {
+                return end(d, actor);
+            }
+            let state = job.actor.as_mut().expect("it is an actor");
+            state.is_dismissed = true;
+            if let Some(key) = state.options().name.as_ref().map(|name| name.key.clone()) {
+                d.send(actor.task.owner(), Letter::Ended { actor, key, killer: None });
+            }
+            d.effects.push(Effect::Called(actor.task));
         }
         (Errand::Probe { asker, lost }, _) => {
             if state.route().any(|shard| shard == lost) {
@@ -36,6 +40,10 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
             }
         }
         (errand, Some(death)) => turn_away(d, actor, errand, &death),
+        (errand @ Errand::Call(_), None) if state.is_dismissed => {
+            let death = state.died("its last handle was dropped");
+            turn_away(d, actor, errand, &death)
+        }
         (Errand::Call(call), None) if job.group().is_some() => groups::describe(d, actor.task.group(), &call.spec),
         (Errand::Call(call), None) => {
             d.tables.objects.hold_all(call.spec.holds());
@@ -57,6 +65,22 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
             bury(d, actor.task, death, Some(task));
         }
     }
+}
+
+/// A dismissed actor's worker is ready to run its hooks.
+pub(super) fn bid_farewell(d: &mut Delivery, actor: ActorId) {
+    d.effects.push(Effect::Dismissed(actor.task));
+    end(d, actor);
+}
+
+/// No handle is left, so neither is a tombstone.
+fn end(d: &mut Delivery, actor: ActorId) {
+    let state = d.tables.jobs.named(actor.task).actor.as_mut().expect("it is an actor");
+    state.is_dismissed = false;
+    let (death, trail) = (state.died("its last handle was dropped"), state.trail.clone());
+    bury(d, actor.task, death, None);
+    d.tables.jobs.remove(&actor.task);
+    trail.into_iter().for_each(|shard| d.send(shard, Letter::Forget(actor)));
 }
 
 fn turn_away(d: &mut Delivery, actor: ActorId, errand: Errand, death: &Failure) {
@@ -83,5 +107,8 @@ pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<
         Some(key) => d.send(id.owner(), Letter::Ended { actor: id.actor(), key, killer }),
         None if let Some(killer) = killer => d.answer(killer, Value::done()),
         None => {}
+    }
+    if d.tables.jobs.actor(id.actor()).is_some_and(|actor| actor.is_dismissed) {
+        end(d, id.actor());
     }
 }

@@ -136,6 +136,15 @@ pub enum Record {
         job: TaskId,
         node: Peer,
     },
+    /// A dismissed actor's worker has all of its state, and is to run its hooks.
+    Farewell(ActorId),
+    /// The job's process has no handle to these actors left, so the steps `before` that one and those `running` let go.
+    LetGo {
+        job: TaskId,
+        before: u64,
+        running: Vec<u64>,
+        actors: Vec<ObjectId>,
+    },
     /// The actor cannot be saved, and has kept no handle to itself from these calls, which are over.
     Disown {
         job: TaskId,

@@ -75,6 +75,11 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::FallBack(job) => fallback::fall_back(d, job),
         Record::DropFallback(job) => fallback::give_up(tables, job),
         Record::Unfit { job, node } => savepoints::shun(d, job, node),
+        Record::Farewell(actor) => super::errands::bid_farewell(d, actor),
+        Record::LetGo { job, before, running, actors } => {
+            let freed = tables.jobs.named(job).let_go(before, &running, &actors);
+            tables.objects.release_all(freed);
+        }
         Record::Disown { job, steps } => {
             let freed = d.tables.jobs.named(job).disown(steps);
             d.tables.objects.release_all(freed);

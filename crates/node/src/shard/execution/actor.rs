@@ -203,6 +203,15 @@ impl Host {
         self.in_flight.front().copied().filter(|step| !self.is_restoring && !is_behind_checkpoint(step))
     }
 
+    /// Whether its last handle has gone, and the worker has all of its state.
+    pub fn is_due_for_farewell(&self, ledger: &Ledger) -> bool {
+        let is_idle = self.in_flight.is_empty() && !self.stalled && !self.is_being_replaced();
+        is_idle
+            && ledger.tables().job(self.job).is_some_and(|job| {
+                job.actor.as_ref().is_some_and(|actor| actor.is_dismissed) && self.next == Some(job.indices().end)
+            })
+    }
+
     pub fn is_being_replaced(&self) -> bool {
         self.is_restoring && self.is_from_capture
     }

@@ -305,6 +305,9 @@ impl Executor {
             cx.reply(session, Reply::Run(run));
         }
         let host = self.hosts.get_mut(&actor).expect("running a step removes no host");
+        if host.is_due_for_farewell(ledger) {
+            return ledger.commit(cx, Record::Farewell(actor.actor()));
+        }
         host.read_ahead(cx, ledger);
         if (host.stalled || host.in_flight.len() > 1)
             && !host.allows_overlap()

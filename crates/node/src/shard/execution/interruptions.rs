@@ -55,14 +55,7 @@ impl Interruptions {
         self.retiring.insert(worker);
     }
 
-    /// A worker that is still replaying is just ended: its history has gone, so it would make its calls again.
-    pub fn dismiss(&mut self, cx: &mut Context, executor: &mut Executor, worker: SessionId) {
-        if executor
-            .host_on(worker)
-            .is_none_or(|host| host.stalled || host.is_being_replaced() || !host.in_flight.is_empty())
-        {
-            return;
-        }
+    pub fn dismiss(&mut self, cx: &mut Context, worker: SessionId) {
         cx.reply(worker, Reply::Farewell);
         self.departing.insert(worker, cx.now + FAREWELL_TIMEOUT);
     }
