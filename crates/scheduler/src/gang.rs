@@ -4,6 +4,9 @@ use std::cmp::Reverse;
 
 use upwell_protocol::{Bundle, GroupSpec, Layout, NodeId, NodeInfo, Resources, Strategy};
 
+/// Packing is NP-hard, and the node's loop waits for it. A search gives up after this many looks at a room.
+const MAX_LOOKS: usize = 1_000_000;
+
 /// A node, and what it is believed to have free.
 #[derive(Clone)]
 pub struct Room<'a> {
@@ -32,7 +35,7 @@ pub fn arrange(spec: &GroupSpec, layout: &Layout, rooms: &mut [Room]) -> Option<
     let (indices, bundles): (Vec<u32>, Vec<&Bundle>) = vacant.into_iter().unzip();
     let kept: Vec<_> = rooms.iter().map(|room| layout.iter().filter(|at| **at == Some(room.node())).count()).collect();
 
-    let packed = || one_by_one(&bundles, rooms, &kept, |count| -count);
+    let packed = || one_by_one(&bundles, rooms, &kept, |count| -count).or_else(|| search(&bundles, rooms));
     let chosen = match spec.strategy {
         Strategy::StrictPack => together(&bundles, rooms, &kept),
         Strategy::Pack => together(&bundles, rooms, &kept).or_else(packed),
@@ -71,6 +74,54 @@ fn one_by_one(bundles: &[&Bundle], rooms: &[Room], kept: &[usize], rank: fn(isiz
         Some(best)
     };
     bundles.iter().map(place).collect()
+}
+
+/// Goes back on its choices, where `one_by_one` has painted itself into a corner.
+fn search(bundles: &[&Bundle], rooms: &[Room]) -> Option<Vec<usize>> {
+    // Where all are alike, no choice was better than another.
+    if bundles.windows(2).all(|pair| pair[0] == pair[1]) {
+        return None;
+    }
+    let (mut rooms, mut chosen, mut first) = (rooms.to_vec(), Vec::new(), 0);
+    let mut looks = 0;
+    while let Some(bundle) = bundles.get(chosen.len()) {
+        // Bundles that are alike go in the order of their rooms, and of rooms that are alike only the first is tried.
+        let least = chosen.last().copied().filter(|_| bundles[chosen.len() - 1] == *bundle).unwrap_or(0);
+        let mut is_new = |room: usize| {
+            looks += room - least;
+            let is_alike = |other: &Room| {
+                let has_same_labels =
+                    |it: &&Bundle| it.selector.matches(other.info) == it.selector.matches(rooms[room].info);
+                other.free == rooms[room].free && bundles.iter().all(has_same_labels)
+            };
+            !rooms[least..room].iter().any(is_alike)
+        };
+        let end = if may_fit(&bundles[chosen.len()..], &rooms) { rooms.len() } else { 0 };
+        let next = (first.max(least)..end).find(|room| rooms[*room].suits(bundle) && is_new(*room));
+        looks += rooms.len() * (bundles.len() - chosen.len());
+        match next {
+            _ if looks > MAX_LOOKS => return None,
+            Some(room) => {
+                rooms[room].free.subtract(&bundle.resources);
+                chosen.push(room);
+                first = 0;
+            }
+            None => {
+                let room = chosen.pop()?;
+                rooms[room].free.add(&bundles[chosen.len()].resources);
+                first = room + 1;
+            }
+        }
+    }
+    Some(chosen)
+}
+
+/// What is free in a room that suits none of them is of no use.
+fn may_fit(bundles: &[&Bundle], rooms: &[Room]) -> bool {
+    let (mut needed, mut free) = (Resources::default(), Resources::default());
+    bundles.iter().for_each(|bundle| needed.add(&bundle.resources));
+    rooms.iter().filter(|room| bundles.iter().any(|bundle| room.suits(bundle))).for_each(|room| free.add(&room.free));
+    free.covers(&needed)
 }
 
 /// A matching, so it succeeds whenever that is possible.
@@ -141,6 +192,13 @@ mod tests {
         assert_eq!(nodes_for(StrictPack, &[1, 1, 1], &[], &[2, 2]), None);
         assert_eq!(nodes_for(Spread, &[1, 1, 1], &[], &[2, 2]), Some(vec![0, 1, 0]));
         assert_eq!(nodes_for(StrictSpread, &[1, 1, 1], &[], &[2, 2]), None);
+    }
+
+    #[test]
+    fn a_group_is_packed_even_if_the_first_choices_were_wrong() {
+        assert_eq!(nodes_for(Pack, &[3, 3, 2, 2, 2, 2], &[], &[7, 7]), Some(vec![0, 1, 0, 0, 1, 1]));
+        assert!(nodes_for(Pack, &[[3; 8], [2; 8], [2; 8]].concat(), &[], &[7; 8]).is_some());
+        assert_eq!(nodes_for(Pack, &[4, 4, 4, 1], &[], &[7, 7]), None);
     }
 
     #[test]

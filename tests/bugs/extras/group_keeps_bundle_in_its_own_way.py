@@ -1,4 +1,4 @@
-# Bug G9: open.
+# Bug G9: fixed.
 """A STRICT_SPREAD group has a sampler and a GPU learner, each on a GPU node. The learner's node dies, and its call
 waits for ever. The sampler fits any node that is left, so the group should be placed anew, and the learner should
 answer."""

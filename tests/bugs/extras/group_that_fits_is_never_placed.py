@@ -1,4 +1,4 @@
-# Bug G9: open.
+# Bug G9: fixed.
 """A PACK group of bundles with 3, 3, 2, 2, 2 and 2 CPUs is asked of two idle nodes with 7 each. It waits for ever.
 It should be placed, with 3 + 2 + 2 on each. No fault needed."""
 

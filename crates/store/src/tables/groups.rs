@@ -57,7 +57,7 @@ pub enum Stage {
 pub enum Decision {
     /// The owner begins a round, with a node for each vacant bundle.
     Try(Vec<(u32, NodeId)>),
-    /// The owner gives up the bundles that are left, for the sake of another group or another program.
+    /// The owner gives up the bundles that are left, for the sake of another group, another program or a new plan.
     Yield,
     Grant(Round),
     Refuse(Round),

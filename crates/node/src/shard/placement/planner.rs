@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Notice;
-use upwell_protocol::{CallerId, Duration, GroupId, GroupSpec, Map, NodeId, Resources, Time};
+use upwell_protocol::{CallerId, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Resources, Time};
 use upwell_scheduler::{Room, arrange};
 use upwell_store::tables::{Decision, Record};
 
@@ -37,6 +37,16 @@ fn rooms<'a>(cx: &Context<'a>, free: &Map<NodeId, Resources>) -> Vec<Room<'a>> {
     let view = cx.view;
     let nodes = view.working_nodes().filter(|info| info.takes_work());
     nodes.map(|info| Room { info, free: free.get(&info.peer.node).unwrap_or(&info.resources).clone() }).collect()
+}
+
+/// Whether the whole group would find room now, if it gave up the bundles that it has.
+fn fits_afresh(spec: &GroupSpec, layout: &Layout, rooms: &[Room]) -> bool {
+    let mut rooms = rooms.to_vec();
+    for (bundle, node) in spec.bundles.iter().zip(layout) {
+        let own = rooms.iter_mut().filter(|room| Some(room.info.peer.node) == *node);
+        own.for_each(|room| room.free.add(&bundle.resources));
+    }
+    arrange(spec, &vec![None; layout.len()], &mut rooms).is_some()
 }
 
 impl Planner {
@@ -100,11 +110,19 @@ impl Planner {
             if self.survey_at.is_some() && !holds_bundles {
                 continue;
             } else if arrange(spec, &layout, &mut empty.clone()).is_none() {
-                self.warn_of(cx, ledger, group, spec);
+                let vacant = vec![None; layout.len()];
+                if !holds_bundles || arrange(spec, &vacant, &mut empty.clone()).is_none() {
+                    self.warn_of(cx, ledger, group, spec);
+                    continue;
+                }
+                // The bundles that are left stand in the way of the others, and always will.
+                ledger.commit(cx, Record::Group(group, Decision::Yield));
+                self.look_later(cx.now);
                 continue;
             }
             self.look_later(cx.now);
-            if self.is_stuck(cx.now, group) && self.first_stuck.is_some_and(|first| first < group) {
+            let is_behind = || self.first_stuck.is_some_and(|first| first < group);
+            if self.is_stuck(cx.now, group) && (is_behind() || fits_afresh(spec, &layout, &rooms)) {
                 ledger.commit(cx, Record::Group(group, Decision::Yield));
             } else if holds_bundles {
                 broken.insert(group, self.broken.get(&group).copied().unwrap_or(cx.now));
