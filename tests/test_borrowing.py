@@ -81,3 +81,21 @@ def test_a_handle_in_a_finished_tasks_garbage_does_not_keep_its_actor(on_cluster
     get(litter.remote(counter))
     del counter
     until(lambda: not is_running(pid))
+
+
+def test_a_rerun_needs_only_the_replies_of_the_actors_that_it_dropped(own_cluster, tmp_path):
+    @remote
+    def sweep():
+        counts = [get(Counter.options(num_cpus=1).remote(start).add.remote()) for start in range(8)]
+        (tmp_path / "swept").touch()
+        until((tmp_path / "go").exists)
+        return counts
+
+    own_cluster.up(3, 2)
+    with upwell.init(own_cluster.address):
+        victim = own_cluster.other_node()
+        counts = sweep.options(**on_node(victim["id"], soft=True)).remote()
+        until((tmp_path / "swept").exists)
+        os.kill(victim["pid"], signal.SIGKILL)
+        (tmp_path / "go").touch()
+        assert get(counts) == list(range(1, 9))

@@ -86,10 +86,10 @@ class ActorClass(Remote, Generic[_Instance]):
             options = options | {"recovery": "restart"}
         name, deterministic = options.get("name"), options.get("deterministic", False)
         concurrency = _extras.concurrency_of(options, decode(self._interface).is_async)
-        interface = decode(self._interface).encode_for(options, concurrency)
+        placed = _placement.place_actor(self.__name__, options, attachment)
+        interface = decode(self._interface).encode_for(options, concurrency, bool(name or placed.resources))
         is_detached = options.get("lifetime") == "detached"
         listing = pickle.dumps((interface, deterministic, is_detached))
-        placed = _placement.place_actor(self.__name__, options, attachment)
         if _actor_launch_hook:
             _placement.tell_launch_hook(_actor_launch_hook, self._code.target, placed)
         recipe = process.engine.Recipe.actor(
@@ -176,6 +176,8 @@ class ActorHandle(Generic[_Instance]):
         self._upwell_deterministic = deterministic
         limit = self._upwell_interface.options.get("max_pending_calls", -1)
         self._upwell_pending = PendingCalls(limit) if limit > 0 else None
+        if process.is_worker and type(actor) is ObjectRef and "is_scarce" in self._upwell_interface.options:
+            actor._mark_scarce()
 
     def __getattr__(self, name: str) -> ActorMethod:
         interface = self._upwell_interface

@@ -9,7 +9,7 @@ use upwell_link::Spinner;
 use upwell_protocol::session::{Op, Request};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Map, NodeId, Time};
-use upwell_session::{self as session, Fault, Output, Role, Staged, Urgency};
+use upwell_session::{self as session, CaptureStage, Fault, Output, Role, Staged, Urgency};
 
 use crate::Ending;
 use crate::inputs::Inputs;
@@ -132,6 +132,9 @@ impl State {
             memory.returns().into_iter().for_each(|blob| outbox.push(&ClientFrame::Return(blob)));
         }
         self.lease.releases().chunks(RELEASES_PER_REQUEST).for_each(|part| self.session.release(part.to_vec()));
+        if self.session.capture_stage() != CaptureStage::UnderWay {
+            self.session.let_go(self.lease.take_abandoned());
+        }
     }
 
     /// Call before anything that ends a step's holds, since the process may have kept any of its refs.

@@ -175,6 +175,8 @@ pub enum Op {
     /// The actor cannot be saved, but its process has no handle to it.
     /// So those in its finished calls need not keep it alive.
     Disown,
+    /// This worker has dropped its last handle to each of these actors, so what it has run need not keep them alive.
+    LetGo(Vec<ObjectId>),
     /// Answers [`Reply::Restore`].
     Restored,
     /// The actor that this worker hosts ends for good, say because its constructor raised. Before
@@ -238,6 +240,7 @@ impl Op {
                 | Op::Wait { .. }
                 | Op::Yield(_)
                 | Op::Turns(_)
+                | Op::LetGo(_)
                 | Op::Finish(_)
                 | Op::KeepRecording { .. }
         )
@@ -282,6 +285,7 @@ impl Op {
             | Op::BeginCheckpoint
             | Op::Unfit
             | Op::Disown
+            | Op::LetGo(_)
             | Op::Decline
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }

@@ -66,6 +66,10 @@ impl ObjectRef {
         id_bytes(py, self.0.id().task.result(0))
     }
 
+    fn _mark_scarce(&self) {
+        self.0.mark_scarce();
+    }
+
     fn is_nil(&self) -> bool {
         false
     }

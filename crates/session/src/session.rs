@@ -173,6 +173,13 @@ impl<I: RecordedInputs> Session<I> {
         }
     }
 
+    /// As [`Op::LetGo`].
+    pub fn let_go(&mut self, actors: Vec<ObjectId>) {
+        if !actors.is_empty() {
+            self.queue(None, Op::LetGo(actors));
+        }
+    }
+
     /// Inputs enter the log ahead of all that may depend on them, so they need no save of their own.
     fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
         for (step, piece) in self.inputs.take_ahead_of(within, || self.work.branch_of(within), op) {

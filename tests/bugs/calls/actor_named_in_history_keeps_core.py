@@ -1,4 +1,4 @@
-# Bug C12: open.
+# Bug C12: fixed.
 """A driver shows each of six one-CPU actors to a judge, and then drops it. The judge keeps no handle. No fault. Its
 history keeps the dropped actors alive, so the fourth never starts, and the judge waits for that one. The loop should
 finish."""

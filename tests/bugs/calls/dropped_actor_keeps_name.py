@@ -1,4 +1,4 @@
-# Bug C12: open.
+# Bug C12: fixed.
 """A task makes a named actor for each phase, drops it, and waits for the name to be free. No fault. The actor lives
 until the task ends, so making the next raises ActorAlreadyExistsError. The task should finish, as the same loop does
 in a driver."""

@@ -1,4 +1,4 @@
-# Bug C12: open.
+# Bug C12: fixed.
 """A task tries six settings in turn, each on a new one-CPU actor whose handle it then drops. No fault. The dropped
 actors keep their cores, so the fifth never starts. The task should finish, as the same loop does in a driver."""
 

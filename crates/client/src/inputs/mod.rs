@@ -123,7 +123,9 @@ impl RecordedInputs for Inputs {
             stint::end();
         }
         let mut pieces = Vec::new();
-        for step in self.changed.extract_if(.., |step| self.is_actor || Some(*step) == within) {
+        for step in
+            self.changed.extract_if(.., |step| self.is_actor || matches!(op, Op::LetGo(_)) || Some(*step) == within)
+        {
             let inputs = self.steps.get_mut(&step).expect("a step is listed only until it is forgotten");
             inputs.is_listed = false;
             pieces.extend(inputs.tape.take_pieces().into_iter().map(|piece| (step, piece)));

@@ -1,7 +1,9 @@
 //! Counts a process's refs, so that its lease holds each object once and lets go with the last of them.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 use std::{fmt, mem, sync::Arc};
 
 use parking_lot::Mutex;
@@ -9,6 +11,9 @@ use upwell_protocol::{Map, ObjectId, Set};
 
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
 use crate::threads::fork::Birthplace;
+
+/// The node searches a whole history at such news, so that is gathered for this long.
+const ABANDON_DELAY: Duration = Duration::from_millis(20);
 
 /// Nothing else is locked or dropped while its lock is held, so a ref may be dropped anywhere.
 pub struct Lease {
@@ -28,6 +33,8 @@ struct Holds {
     has_inherited: bool,
     /// Those that have refs, and that only a step holds.
     borrowed: Set<ObjectId>,
+    /// The scarce actors whose last refs have gone, and when the first did.
+    abandoned: Option<(Instant, BTreeSet<ObjectId>)>,
 }
 
 #[derive(Default)]
@@ -35,6 +42,8 @@ struct Count {
     refs: usize,
     /// The node believes the lease to hold it.
     is_held: bool,
+    /// It is an actor with resources or a name, for which others may be waiting.
+    is_scarce: bool,
     /// It was inherited, and nobody has looked since whether its refs are only in garbage.
     is_unswept: bool,
 }
@@ -130,6 +139,16 @@ impl Lease {
         counts.values_mut().map(|count| usize::from(mem::take(&mut count.is_unswept)) * count.refs).sum::<usize>() > 0
     }
 
+    /// The scarce actors that this process has no ref to any more.
+    pub fn take_abandoned(&self) -> Vec<ObjectId> {
+        let Holds { counts, abandoned, .. } = &mut *self.holds.lock();
+        let due = abandoned.take_if(|(since, _)| since.elapsed() >= ABANDON_DELAY);
+        if abandoned.is_some() {
+            self.alarm.ring_within(ABANDON_DELAY);
+        }
+        due.into_iter().flat_map(|(_, ids)| ids).filter(|id| counts.get(id).is_none_or(|it| it.refs == 0)).collect()
+    }
+
     /// All that the node believes it to hold.
     pub fn held(&self) -> Vec<ObjectId> {
         self.holds.lock().counts.iter().filter(|(_, count)| count.is_held).map(|(id, _)| *id).collect()
@@ -151,6 +170,13 @@ impl Ref {
         self.id
     }
 
+    /// Has the node told when this worker drops its last ref to the actor, so that no history keeps that alive.
+    pub fn mark_scarce(&self) {
+        if self.counted && self.lease.birthplace.is_here() {
+            self.lease.holds.lock().counts.entry(self.id).and_modify(|count| count.is_scarce = true);
+        }
+    }
+
     pub(crate) fn is_of(&self, lease: &Arc<Lease>) -> bool {
         Arc::ptr_eq(&self.lease, lease)
     }
@@ -170,9 +196,13 @@ impl Drop for Ref {
         if !self.counted || !self.lease.birthplace.is_here() {
             return;
         }
-        let mut holds = self.lease.holds.lock();
+        let holds = &mut *self.lease.holds.lock();
         let count = holds.counts.get_mut(&self.id).expect("a count above zero is never removed");
         count.refs -= 1;
+        if count.refs == 0 && count.is_scarce {
+            holds.abandoned.get_or_insert_with(|| (Instant::now(), BTreeSet::new())).1.insert(self.id);
+            self.lease.alarm.ring_within(ABANDON_DELAY);
+        }
         if count.refs == 0 && !count.is_held {
             holds.counts.remove(&self.id);
             holds.borrowed.remove(&self.id);

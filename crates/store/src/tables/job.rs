@@ -350,6 +350,29 @@ impl Job {
         freed
     }
 
+    /// Whether [`Job::let_go`] would free anything.
+    pub fn holds_any_of(&self, before: u64, running: &[u64], actors: &[ObjectId]) -> bool {
+        let has_any = |ids: &[ObjectId]| ids.iter().any(|id| actors.contains(id));
+        let mut over = (self.cut..before).rev().filter_map(|index| self.step(index));
+        running.iter().filter_map(|index| self.step(*index)).any(|step| has_any(&step.held))
+            || over.any(|step| has_any(&step.held) || has_any(&step.spec.refs))
+    }
+
+    /// A replay needs the replies of these actors, which stay held, and not the actors. A running step keeps those of its
+    /// arguments, which its worker may have yet to open. Returns the holds that are no longer needed.
+    pub(super) fn let_go(&mut self, before: u64, running: &[u64], actors: &[ObjectId]) -> Vec<ObjectId> {
+        let mut freed = Vec::new();
+        for (index, step) in (self.cut..).zip(&mut self.steps) {
+            if index < before || running.contains(&index) {
+                freed.extend(step.held.extract_if(.., |id| actors.contains(id)));
+            }
+            if index < before && step.spec.refs.iter().any(|id| actors.contains(id)) {
+                freed.extend(Arc::make_mut(&mut step.spec).refs.extract_if(.., |id| actors.contains(id)));
+            }
+        }
+        freed
+    }
+
     /// Leaves only a tombstone of the actor. Returns the calls that will now never be answered.
     pub(super) fn bury(&mut self, death: Failure) -> Vec<Arc<Spec>> {
         let actor = self.actor.as_mut().expect("a task leaves no tombstone");

@@ -269,6 +269,7 @@ impl Desk<'_> {
                 let took = Duration::from_micros(took_us.into());
                 self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state, took)
             }
+            Op::LetGo(actors) => self.executor.let_go(cx, self.ledger, id.session, actors),
             Op::Disown => {
                 if let Some(host) = self.executor.host_on(id.session) {
                     host.disown(cx, self.ledger)

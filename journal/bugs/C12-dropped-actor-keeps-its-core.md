@@ -1,0 +1,20 @@
+# C12: an actor whose handles were all dropped kept its core and its name
+
+**How it showed.** A task that made and dropped six one-CPU actors in turn hung on four cores. So did a driver that showed each to
+an actor which kept no handle.
+
+**Cause.** A history held every actor that it named, just as a live handle does.
+
+**Fix.** A replay needs the replies, and not the actor. When a worker drops its last handle to an actor that has a name or
+resources, it says so, after its inputs. The steps that it has run then let go of that actor. Actors with neither are left to the
+history as before, since nobody waits for them.
+
+**Tests.** `tests/bugs/calls/dropped_actors_keep_cores.py`, `dropped_actor_keeps_name.py`, `actor_named_in_history_keeps_core.py`,
+and `test_a_rerun_needs_only_the_replies_of_the_actors_that_it_dropped`.
+
+**Cost.** The actor's state is not kept. So a re-run that differs from its first run, and makes a new call to an actor that the
+first had dropped, gets `ActorDiedError`. Keeping the state would take holds of two strengths in every shard. Format and protocol:
+`Record::LetGo` and `Op::LetGo`.
+
+**What is left.** A handle that is inside a value which the history holds, or among the arguments of a step that is still running,
+keeps its actor until that step's holds end.
