@@ -296,9 +296,9 @@ impl Node {
                 let Ticket { shard, number } = ticket.into();
                 self.with_shard(now, shard, |shard, cx| shard.handle_credit(cx, number, grants));
             }
-            PlacementMessage::Surveyed { ticket, free, stuck } => {
+            PlacementMessage::Surveyed { ticket, free, stuck, displaced } => {
                 let Ticket { shard, number } = ticket.into();
-                self.with_shard(now, shard, |shard, _| shard.handle_surveyed(number, free, stuck));
+                self.with_shard(now, shard, |shard, _| shard.handle_surveyed(number, free, stuck, displaced));
             }
             message => {
                 match panics::catch(|| scheduling::answer(&mut self.global, now, view, from.node, message)) {

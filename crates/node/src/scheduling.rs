@@ -29,9 +29,14 @@ pub(crate) fn answer(
             let grants = wants.iter().map(grant).collect();
             Some(PlacementMessage::Credit { ticket, grants })
         }
-        PlacementMessage::Survey { ticket, stuck } => {
+        PlacementMessage::Survey { ticket, stuck, displaced } => {
             let stuck = global.first_stuck(now, stuck);
-            Some(PlacementMessage::Surveyed { ticket, free: global.survey(), stuck })
+            Some(PlacementMessage::Surveyed {
+                ticket,
+                free: global.survey(),
+                stuck,
+                displaced: global.displaced(now, displaced),
+            })
         }
         PlacementMessage::Gauge(shard) => {
             Some(PlacementMessage::Gauged { shard, free_percent: global.free_percent(total) })

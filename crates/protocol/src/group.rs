@@ -10,6 +10,14 @@ use crate::{GroupId, NodeId, ObjectId, Resources, Selector, UNIT};
 /// The node of each bundle, where it has one.
 pub type Layout = Vec<Option<NodeId>>;
 
+/// A group that has had all of its bundles, and now lacks some. It goes before those that have never had theirs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Displaced {
+    pub group: GroupId,
+    pub spec: GroupSpec,
+    pub layout: Layout,
+}
+
 /// Every bundle has plenty of this and every seat needs a little, so that a job that needs nothing else still finds it.
 const MARKER: &str = "bundle";
 const MARKER_SUPPLY: i64 = 1000 * UNIT;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobMessage, CallerId, DependencyProbe, DiskSpace, Duration, GroupId, NodeId, ObjectId, Peer, Resources, ShardId,
-    Terms, Value, coordination, replication, session::Notice,
+    BlobMessage, CallerId, DependencyProbe, DiskSpace, Displaced, Duration, GroupId, NodeId, ObjectId, Peer, Resources,
+    ShardId, Terms, Value, coordination, replication, session::Notice,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,12 +121,16 @@ pub enum PlacementMessage {
         ticket: u64,
         /// The first of the asker's groups that have long held some of their bundles and lacked others.
         stuck: Option<GroupId>,
+        /// The asker's.
+        displaced: Vec<Displaced>,
     },
     Surveyed {
         ticket: u64,
         free: Vec<(NodeId, Resources)>,
         /// The first such group that anyone has named lately.
         stuck: Option<GroupId>,
+        /// Those that anyone has named lately.
+        displaced: Vec<Displaced>,
     },
     /// Tasks or calls of this function, which that shard submitted, are backing up at the sender.
     Late {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Class, Duration, GroupId, Load, NodeId, Resources, Time, UNIT, View, Want};
+use upwell_protocol::{Class, Displaced, Duration, GroupId, Load, NodeId, Resources, Time, UNIT, View, Want};
 
 use crate::uplink::{Schedulers, districts};
 
@@ -17,6 +17,8 @@ const LAST_MOVE_CREDIT_LIFE: Duration = Duration::from_millis(50);
 const REPORT_LIFE: Duration = Duration::from_secs(3);
 /// The owner of a stuck group surveys several times in this.
 const STUCK_LIFE: Duration = Duration::from_secs(1);
+/// How many displaced groups a scheduler remembers, and so passes on with each survey.
+pub const MAX_DISPLACED: usize = 64;
 /// The longest queue that credit builds on another node, in jobs for each that can run there at once.
 const MAX_BACKLOG_PER_SLOT: u64 = 32;
 
@@ -26,6 +28,7 @@ pub struct Global {
     pool_size: usize,
     /// The first of the placement groups that are said to be stuck, and when that was last said.
     stuck: Option<(GroupId, Time)>,
+    displaced: BTreeMap<GroupId, (Displaced, Time)>,
     /// How many wants it has answered.
     pub heard: u64,
 }
@@ -71,6 +74,15 @@ impl Global {
         self.stuck.take_if(|(group, at)| now - *at >= STUCK_LIFE || named.is_some_and(|named| named <= *group));
         self.stuck = self.stuck.or(named.map(|group| (group, now)));
         self.stuck.map(|(group, _)| group)
+    }
+
+    pub fn displaced(&mut self, now: Time, named: Vec<Displaced>) -> Vec<Displaced> {
+        self.displaced.retain(|_, (_, at)| now - *at < STUCK_LIFE);
+        self.displaced.extend(named.into_iter().map(|it| (it.group, (it, now))));
+        while self.displaced.len() > MAX_DISPLACED {
+            self.displaced.pop_last();
+        }
+        self.displaced.values().map(|(it, _)| it.clone()).collect()
     }
 
     pub fn survey(&self) -> Vec<(NodeId, Resources)> {

@@ -1,4 +1,4 @@
-# Bug G8: open.
+# Bug G8: fixed.
 """A script makes two actors for one GPU, and will kill the first when it has done with it. The script's machine
 freezes for 20 s. The second actor is given the GPU meanwhile, and the first never answers again. The script should
 go on as it would have."""

@@ -1,4 +1,4 @@
-# Bug G8: open.
+# Bug G8: fixed.
 """A script holds a placement group on the only GPU node, and its tasks have queued more for later. That node is
 replaced. A group that was waiting is given its room, and the group that had it never runs again. The script should
 finish."""

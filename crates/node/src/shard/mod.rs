@@ -16,8 +16,8 @@ use upwell_protocol::replication::Position;
 use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Duty, Epoch, Forwarded, GroupId, Lsn, Mail, Need, NodeId, Resources, SessionId, ShardId,
-    TaskId, Time, earliest,
+    BlobId, CallerId, Counts, Displaced, Duty, Epoch, Forwarded, GroupId, Lsn, Mail, Need, NodeId, Resources,
+    SessionId, ShardId, TaskId, Time, earliest,
 };
 use upwell_store::tables::{Effect, Record};
 
@@ -432,9 +432,16 @@ impl Shard {
         self.placer.handle_credit(cx, &mut self.ledger, &mut self.executor, number, grants);
     }
 
-    pub fn handle_surveyed(&mut self, number: u32, free: Vec<(NodeId, Resources)>, stuck: Option<GroupId>) {
+    pub fn handle_surveyed(
+        &mut self,
+        number: u32,
+        free: Vec<(NodeId, Resources)>,
+        stuck: Option<GroupId>,
+        displaced: Vec<Displaced>,
+    ) {
         self.surveys.handle_answer(number, free);
         self.planner.handle_stuck(stuck);
+        self.planner.handle_displaced(displaced);
     }
 
     pub fn handle_late(&mut self, now: Time, driver: CallerId, function: String) {

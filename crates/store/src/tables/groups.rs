@@ -25,6 +25,8 @@ pub type Round = u32;
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Plan {
     round: Round,
+    /// It has had all of its bundles at some time.
+    was_whole: bool,
     /// By bundle. Those that are missing are vacant.
     sites: BTreeMap<u32, Site>,
     /// The shards that have had jobs in the group.
@@ -89,6 +91,10 @@ impl Groups {
     pub fn layout(&self, group: GroupId, spec: &GroupSpec) -> Layout {
         let site = |index| self.plans.get(&group)?.sites.get(&index).filter(|site| site.stage == Stage::Open);
         (0..spec.bundles.len() as u32).map(|index| Some(site(index)?.node)).collect()
+    }
+
+    pub fn was_whole(&self, group: GroupId) -> bool {
+        self.plans.get(&group).is_some_and(|plan| plan.was_whole)
     }
 
     pub fn has_tried(&self, group: GroupId) -> bool {
@@ -183,6 +189,7 @@ fn granted(d: &mut Delivery, group: GroupId, by: ShardId, round: Round) {
     sites.iter_mut().filter(|site| site.node.shard() == by).for_each(|site| site.stage = Stage::Granted);
     if sites.iter().all(|site| site.stage == Stage::Granted) {
         sites.into_iter().for_each(|site| site.stage = Stage::Open);
+        plan.was_whole = true;
         let shards = plan.shards(round);
         tell(d, shards, group, Note::Open(round));
         // Another bundle may have fallen vacant meanwhile.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Notice;
-use upwell_protocol::{CallerId, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Resources, Time};
-use upwell_scheduler::{Room, arrange};
+use upwell_protocol::{CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Resources, Time};
+use upwell_scheduler::{MAX_DISPLACED, Room, arrange};
 use upwell_store::tables::{Decision, Record};
 
 use super::surveys::Surveys;
@@ -27,7 +27,9 @@ pub(crate) struct Planner {
     broken: BTreeMap<GroupId, Time>,
     /// The first stuck group of the whole cluster, by the survey that is under way.
     first_stuck: Option<GroupId>,
-    /// `None` during a survey, and while no group would fit even an empty cluster.
+    /// Those of the whole cluster, by the same survey.
+    displaced: BTreeMap<GroupId, Displaced>,
+    /// `None` during a survey, and while no group is displaced or would fit even an empty cluster.
     survey_at: Option<Time>,
     pause: Duration,
     warned: BTreeSet<(CallerId, Resources)>,
@@ -81,7 +83,13 @@ impl Planner {
     pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger, surveys: &mut Surveys) {
         if self.survey_at.take_if(|at| *at <= cx.now).is_some() {
             self.first_stuck = self.broken.keys().copied().find(|group| self.is_stuck(cx.now, *group));
-            surveys.start(cx, ledger.shard, None, self.first_stuck);
+            let groups = ledger.tables().groups();
+            let own = self.waiting.iter().filter(|group| groups.was_whole(**group)).filter_map(|&group| {
+                let spec = ledger.tables().job(group.task)?.group()?;
+                Some(Displaced { group, spec: spec.clone(), layout: groups.layout(group, spec) })
+            });
+            self.displaced.clear();
+            surveys.start(cx, ledger.shard, None, self.first_stuck, own.take(MAX_DISPLACED).collect());
         }
     }
 
@@ -93,11 +101,26 @@ impl Planner {
         self.first_stuck = self.first_stuck.into_iter().chain(group).min();
     }
 
+    pub fn handle_displaced(&mut self, displaced: Vec<Displaced>) {
+        self.displaced.extend(displaced.into_iter().map(|it| (it.group, it)));
+    }
+
     pub fn handle_survey(&mut self, cx: &mut Context, ledger: &mut Ledger, free: &Map<NodeId, Resources>) {
         let (mut rooms, empty) = (rooms(cx, free), rooms(cx, &Map::default()));
         let mut broken = BTreeMap::new();
-        for group in std::mem::take(&mut self.waiting) {
+        let mut waiting = Vec::from_iter(std::mem::take(&mut self.waiting));
+        waiting.sort_by_key(|group| !ledger.tables().groups().was_whole(*group));
+        self.displaced.retain(|group, it| group.owner() != ledger.shard && it.layout.len() == it.spec.bundles.len());
+        for group in waiting {
             let groups = ledger.tables().groups();
+            let was_whole = groups.was_whole(group);
+            if !was_whole {
+                // Room that another shard's displaced group is about to take is left to it. If that would not be enough
+                // for it, it holds nobody up.
+                for Displaced { spec, layout, .. } in std::mem::take(&mut self.displaced).into_values() {
+                    arrange(&spec, &layout, &mut rooms);
+                }
+            }
             let spec = ledger.tables().job(group.task).and_then(|job| job.group());
             let Some(spec) = spec.filter(|spec| groups.needs_round(group, spec)) else { continue };
             let layout = groups.layout(group, spec);
@@ -113,6 +136,9 @@ impl Planner {
                 let vacant = vec![None; layout.len()];
                 if !holds_bundles || arrange(spec, &vacant, &mut empty.clone()).is_none() {
                     self.warn_of(cx, ledger, group, spec);
+                    if was_whole {
+                        self.look_later(cx.now);
+                    }
                     continue;
                 }
                 // The bundles that are left stand in the way of the others, and always will.

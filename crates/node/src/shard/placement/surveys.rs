@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use upwell_protocol::session::{NodeReport, Reply};
-use upwell_protocol::{Duration, GroupId, Map, Member, NodeId, PlacementMessage, Resources, ShardId, Time};
+use upwell_protocol::{Displaced, Duration, GroupId, Map, Member, NodeId, PlacementMessage, Resources, ShardId, Time};
 
 use super::ticket::Ticket;
 use crate::context::Context;
@@ -26,10 +26,19 @@ struct Survey {
 }
 
 impl Surveys {
-    pub fn start(&mut self, cx: &mut Context, shard: ShardId, asker: Option<ReadId>, stuck: Option<GroupId>) {
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        asker: Option<ReadId>,
+        stuck: Option<GroupId>,
+        displaced: Vec<Displaced>,
+    ) {
         self.last_number = self.last_number.wrapping_add(1);
         let (ticket, schedulers) = (Ticket { shard, number: self.last_number }.into(), &cx.view.schedulers);
-        schedulers.iter().for_each(|node| cx.send(*node, PlacementMessage::Survey { ticket, stuck }));
+        schedulers
+            .iter()
+            .for_each(|node| cx.send(*node, PlacementMessage::Survey { ticket, stuck, displaced: displaced.clone() }));
         let survey =
             Survey { asker, unanswered: schedulers.len(), timeout_at: cx.now + ANSWER_TIMEOUT, free: Map::default() };
         self.open.insert(self.last_number, survey);

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::{Duration, GroupId, SessionId, TaskId, Time, earliest};
-use upwell_store::tables::{Decision, Record};
+use upwell_protocol::{CallerId, Duration, GroupId, Resources, SessionId, TaskId, Time, earliest};
+use upwell_store::tables::{Decision, Job, Record};
 
 use crate::context::Context;
 use crate::shard::execution::Executor;
@@ -20,6 +20,8 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 const ACTOR_IDLE: Duration = Duration::from_secs(3);
 /// ...or, after this long, is suspended with its log alone.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(15);
+/// A lender that finds no room in this time has lost it to another program, and holds its own up no longer.
+const RECALL_PATIENCE: Duration = Duration::from_secs(10);
 /// A group gives up its bundles once no shard has said for this long that it has work in it.
 const GROUP_IDLE: Duration = Duration::from_secs(5);
 
@@ -35,6 +37,20 @@ pub(crate) struct Suspension {
     needed_at: BTreeMap<GroupId, Time>,
     /// Actors and groups.
     suspended: BTreeSet<TaskId>,
+    /// The actors that had workers at the last look.
+    hosted: BTreeSet<TaskId>,
+    /// For each driver, what has become of the room that its actors gave up on this node.
+    loans: BTreeMap<CallerId, Loan>,
+}
+
+/// A program's own waiting actors may take the room of its suspended ones, but must give it back when it returns.
+#[derive(Default)]
+struct Loan {
+    lenders: BTreeSet<TaskId>,
+    /// Those that have got their workers here since.
+    borrowers: BTreeSet<TaskId>,
+    /// Once the driver is back, the borrowers are kept suspended until the lenders have started, or until then.
+    recalled_until: Option<Time>,
 }
 
 /// What the shard is to do.
@@ -54,10 +70,15 @@ impl Suspension {
     /// Returns whether the job, which is ready, is to stay suspended instead of being placed.
     pub fn withholds(&mut self, ledger: &Ledger, id: TaskId) -> bool {
         let Some(job) = ledger.tables().job(id).filter(|job| job.actor.is_some()) else { return false };
-        let is_suspended =
-            ledger.tables().absences().may_suspend(job) || (job.group().is_some() && self.is_suspended(id));
+        let is_suspended = ledger.tables().absences().may_suspend(job)
+            || (job.group().is_some() && self.is_suspended(id))
+            || self.is_recalled(id);
         _ = if is_suspended { self.suspended.insert(id) } else { self.suspended.remove(&id) };
         is_suspended
+    }
+
+    fn is_recalled(&self, actor: TaskId) -> bool {
+        self.loans.values().any(|loan| loan.recalled_until.is_some() && loan.borrowers.contains(&actor))
     }
 
     /// Returns whether the group must be placed again.
@@ -81,15 +102,44 @@ impl Suspension {
         if self.look_at.map_or(ledger.tables().absences().is_empty(), |at| cx.now < at) {
             return Vec::new();
         }
-        self.look_at = (!ledger.tables().absences().is_empty()).then_some(cx.now + LOOK_GAP);
-        let mut steps = self.look_at_actors(cx.now, ledger, executor);
+        let mut steps = self.look_at_loans(cx.now, ledger, executor);
+        steps.extend(self.look_at_actors(cx.now, ledger, executor));
         self.look_at_groups(cx, ledger, executor);
-        let (tables, needed_at) = (ledger.tables(), &self.needed_at);
+        let is_over = ledger.tables().absences().is_empty() && self.loans.is_empty();
+        self.look_at = (!is_over).then_some(cx.now + LOOK_GAP);
+        let tables = ledger.tables();
         let stays = |id: &TaskId| {
-            let may_stay = |job| tables.absences().may_suspend(job) || needed_at.contains_key(&id.group());
-            tables.job(*id).is_some_and(may_stay)
+            let may_stay = |job| tables.absences().may_suspend(job) || self.needed_at.contains_key(&id.group());
+            tables.job(*id).is_some_and(may_stay) || self.is_recalled(*id)
         };
-        steps.extend(self.suspended.extract_if(.., |id| !stays(id)).map(Step::Place));
+        let (staying, woken): (BTreeSet<_>, _) = self.suspended.iter().copied().partition(stays);
+        self.suspended = staying;
+        steps.extend(woken.into_iter().map(Step::Place));
+        steps
+    }
+
+    fn look_at_loans(&mut self, now: Time, ledger: &Ledger, executor: &Executor) -> Vec<Step> {
+        let (tables, mut steps) = (ledger.tables(), Vec::new());
+        let before = std::mem::replace(&mut self.hosted, executor.hosts.keys().copied().collect());
+        self.loans.retain(|driver, loan| {
+            let could_give_back = |actor: &&TaskId| {
+                tables.job(**actor).map(Job::spec).is_some_and(|spec| {
+                    let has_room = spec.demand().is_some_and(|demand| demand.resources != Resources::default());
+                    spec.driver == *driver && has_room && !spec.keeps_no_history()
+                })
+            };
+            let newcomers = self.hosted.difference(&before).filter(could_give_back);
+            loan.borrowers.extend(newcomers.filter(|actor| !loan.lenders.contains(actor)));
+            loan.lenders.retain(|id| !self.hosted.contains(id) && tables.job(*id).is_some_and(|job| !job.is_dead()));
+            if loan.lenders.is_empty() || tables.absences().drivers().any(|absent| absent == *driver) {
+                return !loan.lenders.is_empty();
+            }
+            let hosts = loan.borrowers.iter().filter_map(|actor| executor.hosts.get(actor));
+            if loan.recalled_until.is_none() {
+                steps.extend(hosts.map(|host| Step::Evict(host.job, host.session)));
+            }
+            now < *loan.recalled_until.get_or_insert(now + RECALL_PATIENCE)
+        });
         steps
     }
 
@@ -130,6 +180,11 @@ impl Suspension {
                     || idle_for >= CHECKPOINT_PATIENCE)
             {
                 steps.push(Step::Evict(actor, host.session));
+                if let Some(loan) = job.map(|job| self.loans.entry(job.spec().driver).or_default())
+                    && !loan.borrowers.contains(&actor)
+                {
+                    loan.lenders.insert(actor);
+                }
             }
         }
         steps

@@ -191,7 +191,7 @@ impl Desk<'_> {
                 self.reads.await_room(cx, self.ledger, self.executor, id, reader, below)
             }
             Op::Abandon(number) => self.reads.close(self.ledger, self.executor, ReadId { number, ..id }),
-            Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id), None),
+            Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id), None, Vec::new()),
             Op::IsCall(task) => {
                 let indices = Vec::from_iter(self.ledger.tables().is_call(task).then_some(0));
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });

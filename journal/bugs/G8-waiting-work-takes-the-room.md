@@ -1,0 +1,19 @@
+# G8: work that was waiting took the room of an actor or a group that was being brought back
+
+**How it showed.** A script's machine froze, its first actor was suspended, its second took the GPU, and its next call waited for
+ever. A GPU node was replaced, and a group that was only queued took it from the group whose actor had been there.
+
+**Cause.** Room that had been lost was free for anyone, and each shard's planner raced for it alone.
+
+**Fix.** A node remembers which of a program's actors started there while others of it were suspended. When the driver returns,
+those are suspended in turn until the first have their room. A group that has been whole, and no longer is, is named in its
+owner's surveys. The global schedulers pass that on, and every planner leaves it whatever room it could take now before placing a
+new group.
+
+**Tests.** `tests/bugs/extras/waiting_actor_takes_a_suspended_ones_gpu.py`, `waiting_group_takes_a_lost_ones_room.py`.
+
+**Cost.** A displaced group's owner surveys four times a second for as long as it waits. Format and protocol: `Plan::was_whole`,
+and `displaced` in surveys.
+
+**What is left.** Nothing is taken back from another program, nor from a group that was placed while the first was suspended. Room
+that is not yet enough for a displaced group is not kept for it, and a waiting actor may take a group's room or the reverse.
