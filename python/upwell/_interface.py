@@ -92,7 +92,7 @@ class Interface(NamedTuple):
         return decode(pickle.dumps((cls.__name__, methods, is_async, {})))
 
     def encode_for(self, options: Options, concurrency: _extras.Concurrency | None, is_scarce: bool) -> bytes:
-        """The interface of one actor of the class. It `is_scarce` if others may be waiting for its name or resources."""
+        """The interface of one actor of the class. It `is_scarce` if others may want its name or resources."""
         own: Options = {name: options[name] for name in _OPTIONS_OF_CALLS if name in options}
         own |= {"groups": list(concurrency.limits)} if concurrency else {}
         own |= {"is_scarce": True} if is_scarce else {}
