@@ -1,5 +1,7 @@
 # One rule for a task that steps an actor
 
+These have since been [deleted](bugs/R7-lapsed-session.md), because they could change a reply that had been read.
+
 **Problem.** [Bookings](bookings.md) and [hotlines](hotlines.md) were built one after the other, and so were four mechanisms
 with four names: streak, booking, hotline and leash. They rested on one argument, but no one place stated it.
 

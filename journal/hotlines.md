@@ -1,5 +1,7 @@
 # Taking the node out of a step
 
+These have since been [deleted](bugs/R7-lapsed-session.md), because they were part of exclusive sessions.
+
 **Problem.** With declared simulators on 29 of 32 cores, a step and its reward cost about 950 µs of CPU and 11 context
 switches, where the spare cores allow 700 µs. The node woke nearly four times a step: see [cost-of-a-step.md](cost-of-a-step.md).
 

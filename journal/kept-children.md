@@ -1,5 +1,7 @@
 # A declared task keeps its brief children
 
+These have since been [deleted](bugs/C5-one-task-to-a-process.md), because they shared their parents' globals.
+
 **The problem.** Declared tasks on eight nodes made about 500,000 empty tasks a second, against a goal of 1.5 million. Each
 cost 22 to 24 µs of CPU, and 9 to 10 of those were in a node's one thread, whose [profile was flat](cost-of-a-task.md).
 

@@ -98,7 +98,7 @@ counts, every report has the host's time beside them, and `--charge-host-time` m
 promotions, which a node does on its own thread, are charged only in that way.
 
 **Wrong guesses.**
-- The first workers declined [hotlines](../crates/protocol/src/exclusive.rs). With them, messages between nodes rose from 1,160
+- The first workers declined [hotlines](hotlines.md). With them, messages between nodes rose from 1,160
   to 3,100 a second, since every sixteenth call of every actor forced a save. Those now share the lazy one.
 - The first link sent blobs in one queue, and sent a blob again if it was asked for again. Restoring copies then seemed to
   move 50% too much. The real runtime has a lane for each peer and drops such repeats, so that storm was the model's own.

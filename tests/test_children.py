@@ -187,3 +187,14 @@ def descend(depth, width):
 @pytest.mark.parametrize(("depth", "width", "size"), [(40, 1, 41), (8, 2, 511)])
 def test_each_task_of_a_tree_has_a_process_to_itself(depth, width, size):
     assert upwell.get(descend.remote(depth, width), timeout=4 * PATIENCE_S) == size
+
+
+@pytest.mark.usefixtures("engine")
+def test_a_task_inherits_no_seed_from_the_last_in_its_process():
+    @upwell.remote
+    def draw_and_seed():
+        drawn = random.random()
+        random.seed(1)
+        return drawn
+
+    assert len({upwell.get(draw_and_seed.remote()) for _ in range(20)}) == 20

@@ -12,6 +12,7 @@ import pytest
 import upwell
 from support import Counter, attempt, on_node, once_exists, run_script, until
 from upwell.cluster_utils import Cluster
+from upwell.exceptions import RuntimeEnvSetupError
 from upwell.util import list_named_actors
 
 pytestmark = pytest.mark.usefixtures("disconnected")
@@ -44,6 +45,23 @@ def test_variables_are_inherited_and_merged_and_never_leak():
     own = variables.options(runtime_env={"env_vars": {"B": "2"}})
     refs = [task.remote({}, {"C": "3${NO_SUCH_VARIABLE}"}) for task in [own, variables] * 20]
     assert upwell.get(refs) == ["a2- a2- a23", "ab- ab- ab3"] * 20
+
+
+def test_python_is_started_with_the_variables_and_each_is_expanded_once():
+    def look(*_):
+        return sys.flags.optimize, os.environ["PATH"]
+
+    upwell.init(num_cpus=1)
+    options = {"runtime_env": {"env_vars": {"PYTHONOPTIMIZE": "1", "PATH": "/first:${PATH}"}}}
+    refs = [upwell.remote(**options)(look).remote(), Counter.options(**options).remote().__ray_call__.remote(look)]
+    assert upwell.get(refs) == [(1, f"/first:{os.environ['PATH']}")] * 2
+
+
+def test_variables_that_python_cannot_start_with_fail_only_their_own_task():
+    upwell.init(num_cpus=1)
+    with pytest.raises(RuntimeEnvSetupError, match="PYTHONHOME"):
+        upwell.get(upwell.remote(runtime_env={"env_vars": {"PYTHONHOME": "/no/such/folder"}})(lambda: 1).remote())
+    assert upwell.get(upwell.remote(lambda: 1).remote()) == 1
 
 
 def test_files_are_sent_for_one_task_alone(project):
@@ -162,42 +180,7 @@ def test_libraries_are_told_how_many_cores_their_task_has(monkeypatch):
     assert upwell.get(threads.options(num_cpus=2.5).remote("and a child's")) == ["2", "1"]
 
 
-def test_a_cancellation_does_not_leave_a_worker_between_two_environments(tmp_path):
-    (tmp_path / "things.py").write_text("class Thing: pass")
-    (tmp_path / "program.py").write_text(
-        """
-import importlib, pathlib, sys, time, upwell
-from things import Thing
-
-changing = pathlib.Path(__file__).with_name("changing")
-
-class SlowFinder:
-    find_spec = staticmethod(lambda *_: None)
-
-    def invalidate_caches(self):
-        sys.meta_path.remove(self)
-        changing.touch()
-        time.sleep(1)
-
-@upwell.remote
-def is_current(slows_next_change=False):
-    sys.meta_path += [SlowFinder()] * slows_next_change
-    return Thing is importlib.import_module("things").Thing
-
-upwell.init(num_cpus=1)
-upwell.get(is_current.remote(True))
-other = is_current.options(runtime_env={"env_vars": {"OTHER": "1"}}).remote()
-while not changing.exists() and not upwell.wait([other], timeout=0.01)[0]:
-    pass
-upwell.cancel(other)
-upwell.wait([other])
-assert upwell.get(is_current.remote())
-"""
-    )
-    subprocess.run([sys.executable, tmp_path / "program.py"], check=True, timeout=120)
-
-
-def test_a_function_keeps_one_copy_of_a_module_however_many_environments_its_worker_has_seen(tmp_path):
+def test_a_function_keeps_one_copy_of_a_module_however_many_environments_its_node_has_seen(tmp_path):
     (tmp_path / "things.py").write_text("class Thing: pass")
     (tmp_path / "program.py").write_text(
         """

@@ -15,7 +15,9 @@ rises for as long as one is held back, as the square root of the time.
 `crash_fails_blocked_neighbours.py` and `declared_child_overwrites_parents_global.py`. `tests/test_children.py` has a deep tree and a wide one.
 The simulator flags any task that is sent to a busy worker, and the scheduler's own tests have a crowd and a barrier.
 
-**Cost.** A blocked task costs a process and not a thread, so a chain of depth N takes N processes. Every declared child is now logged and
+**Cost.** A blocked task costs a process and not a thread, so a chain of depth N takes N processes, of about 8 MB each. *Measured* once, on four cores of
+a machine at a load of 80: a chain of 1,000 took 78 s, `fib(20)` took 12 s and 233 processes, and 5,000 tasks that waited 10 s for one value took 459.
+Every declared child is now logged and
 scheduled like any task. The figures in `docs/` that rest on kept children were not measured again.
 
 **Format.** `Op::Submit` has no `child`, and `Reply::Brief`, `Place::Child`, `Step::children` and the counts of kept children are gone.

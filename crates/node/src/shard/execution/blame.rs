@@ -85,9 +85,8 @@ impl Death {
 
 /// What a worker had in hand when it ended.
 pub(super) struct Blame {
-    /// Whether each was blocked.
-    running: BTreeMap<TaskId, bool>,
-    /// Those that shared the worker with others that it may have gone on to unseen, in a bundle.
+    running: Vec<TaskId>,
+    /// Those of a bundle, through which the worker may have gone on unseen.
     suspects: Vec<TaskId>,
 }
 
@@ -100,12 +99,11 @@ impl Blame {
                 suspects.extend(&attempt.followers);
             }
         }
-        let running = attempts.into_iter().map(|(task, attempt)| (task, attempt.blocked > 0)).collect();
-        Blame { running, suspects }
+        Blame { running: attempts.into_keys().collect(), suspects }
     }
 
     pub fn running(&self) -> impl Iterator<Item = TaskId> {
-        self.running.keys().copied()
+        self.running.iter().copied()
     }
 
     /// The worker may have got further than it said. Run singly, the culprit will give itself away.
@@ -113,9 +111,7 @@ impl Blame {
         self.suspects.iter().for_each(|task| ledger.commit(cx, Record::Suspect(*task)));
     }
 
-    /// A task that was blocked is blamed only if all were.
     pub fn falls_on(&self, task: TaskId) -> bool {
-        let is_excused = self.running[&task] && !self.running.values().all(|blocked| *blocked);
-        !is_excused && !self.suspects.contains(&task)
+        !self.suspects.contains(&task)
     }
 }
