@@ -119,6 +119,17 @@ ENDINGS = {
     "excepthook": "sys.excepthook = lambda kind, *_: print(kind.__name__) or sys.exit(7)\n1 / 0",
     "_exit": "atexit.register(print, 'never')\nprint('once', flush=True)\nos._exit(3)",
     "_exit in a thread": "threading.Timer(0.1, os._exit, [4]).start()\ntime.sleep(600)",
+    "exit in C": "libc = ctypes.CDLL(None)\nlibc.printf(b'from C')\nlibc.exit(5)",
+    "_exit pickled": "from os import _exit\nprint(upwell.get(upwell.remote(lambda: callable(_exit)).remote()))",
+    "slow finaliser": """
+        class Slow:
+            def __del__(self):
+                for _ in range(30):
+                    time.sleep(0.1)
+                print("at last")
+
+        slow = Slow()
+    """,
     "exec": "os.execvp('sh', ['sh', '-c', 'echo replaced; exit 6'])",
     "fork": "if os.fork() == 0:\n    sys.exit(9)\nprint(os.waitstatus_to_exitcode(os.wait()[1]))",
     "pool": "pool = multiprocessing.Pool(2)\nprint(pool.map(abs, [-1, -2]))\npool.close()\npool.join()",
@@ -144,7 +155,7 @@ def test_a_job_ends_as_it_would_under_python(shared_cluster, tmp_path, ending):
     plain = run_upwell("run", "--address", shared_cluster.address, script)
     job = run_upwell("submit", "--wait", "--address", shared_cluster.address, script)
     assert (job.returncode, job.stdout) == (plain.returncode, plain.stdout), job.stderr
-    assert "FATAL" not in job.stderr
+    assert "FATAL" not in job.stderr and "panicked" not in job.stderr
 
 
 def test_files_that_a_job_and_its_modules_leave_open_are_closed(shared_cluster, tmp_path):

@@ -6,4 +6,4 @@ thread, and flushes nothing. `os.exec*` runs the program as a child, and finishe
 Tests: `tests/bugs/commands/submit_reruns_script_that_exits.py`, and `tests/test_jobs.py`.
 One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`, and now does so by a signal.
 
-What is left: `exit()` called by C code is still taken for a crash.
+`exit()` in C code finishes the step too. Only `_exit()` in C code is still taken for a crash.

@@ -722,19 +722,17 @@ class Spooler:
     def stop(self) -> None:
         """Returns once all that was in the pipes is in the files."""
 
-    def end_script(
-        self,
-        session: Session,
-        status: int,
-        is_orderly: bool,
-        offsets: Sequence[int],
-        result: Outgoing,
-        checkpoint: Outgoing | None,
-    ) -> NoReturn:
-        """Finalises the interpreter if `is_orderly`, and finishes this thread's step.
+    def prepare_ending(
+        self, session: Session, step: bytes, offsets: Sequence[int], result: Outgoing, checkpoint: Outgoing | None
+    ) -> None:
+        """How the step is finished, by `end_script` or by C's `exit`.
 
-        The buffers of `result` are replaced by the status, as one byte, and by each file from its offset on.
+        The buffers of `result` are then replaced by the status, as one byte, and by each file from its offset on.
         """
+
+    @staticmethod
+    def end_script(status: int, is_orderly: bool) -> NoReturn:
+        """Finalises the interpreter first if `is_orderly`."""
 
 class SnapshotDeclined(RuntimeError):
     """No image was made. The message says what the process has that cannot be carried."""

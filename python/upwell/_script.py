@@ -6,9 +6,11 @@ import atexit
 import builtins
 import contextlib
 import ctypes
+import functools
 import gc
 import linecache
 import os
+import posix
 import sys
 import threading
 import time
@@ -18,7 +20,7 @@ from typing import IO, TYPE_CHECKING, Any, NoReturn
 
 from upwell._decorator import remote
 from upwell._errors import user_traceback
-from upwell._native import Performer, Recorder
+from upwell._native import Recorder
 from upwell._process import attached, process, thread
 from upwell._recording import replayed, site_of, unrecorded
 from upwell._script_output import Output
@@ -64,15 +66,13 @@ class Script:
 
     def __init__(self, run: Run, path: str, source: str, argv: list[str], brief_lives: int) -> None:
         assert process.actor is not None
-        self._run, self._attachment, self.driver = run, attached(), run.driver
+        self._attachment, self.driver = attached(), run.driver
         self._session, self._call, self._brief_lives = self._attachment.session, (path, source, argv[:]), brief_lives
         self._began_at = replayed(site_of(__name__, "began"), unrecorded()(time.time))
         # With this beside its result, a script that has ended is never replayed.
-        self._checkpoint = process.actor.save()
-        self._output = Output(self._session, os.path.basename(path), run.driver)
+        self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
         self._ending = threading.Lock()
-        self._real_exit, self._real_execve = os._exit, os.execve
-        vars(os).update(_exit=self._exit, execve=self._execve, execv=lambda path, argv: self._execve(path, argv, None))
+        _stand_in_for_exits()
 
     def end_in_order(self, status: int) -> NoReturn:
         if not process.is_script:  # The script has forked, and this is the child.
@@ -86,7 +86,7 @@ class Script:
             process.actor.background.end_call()
             leave_turns()
         gc.unfreeze()
-        self._end(status, is_orderly=True)
+        self.end(status, is_orderly=True)
 
     def start_afresh(self) -> None:
         """For a replay that cannot go on. The job passes to a new script, and this one ends, as do its actors.
@@ -97,30 +97,39 @@ class Script:
         if brief_lives < _MAX_BRIEF_LIVES:
             _remove_libraries_groups()
             thread.attachment = self._attachment
-            self._end(0, is_orderly=False, successor=submit(*self._call, brief_lives))
+            self.end(0, is_orderly=False, successor=submit(*self._call, brief_lives))
 
-    def _exit(self, status: int) -> NoReturn:
-        is_engines = sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.")
-        if is_engines or not process.is_script:
-            self._real_exit(status)
-        self._end(status, is_orderly=False)
-
-    def _execve(self, path: Any, argv: Any, env: Any) -> NoReturn:
-        """The program runs as a child, since this process has the session."""
-        env = os.environ if env is None else env
-        if not process.is_script:
-            self._real_execve(path, argv, env)
-        Recorder.set_paused(True)
-        status = os.waitstatus_to_exitcode(os.waitpid(os.posix_spawn(path, argv, env), 0)[1])
-        self._end(status if status >= 0 else _SIGNALLED - status, is_orderly=False)
-
-    def _end(self, status: int, *, is_orderly: bool, successor: ObjectRef[Any] | None = None) -> NoReturn:
+    def end(self, status: int, *, is_orderly: bool, successor: ObjectRef[Any] | None = None) -> NoReturn:
         self._ending.acquire()  # For good: any other thread that comes here waits for the process to end.
-        Performer(self._session).act_for(self._run.id)
         with contextlib.suppress(OSError):
             os.setpgid(0, 0)  # What it leaves running is not ended with its worker.
         thread.run = None  # So no savepoint is taken from here on.
-        self._output.end(status % 256, is_orderly, self._checkpoint, successor)
+        self._output.end(status % 256, is_orderly, successor)
+
+
+def _stand_in_for_exits() -> None:
+    real_exit, real_execve = os._exit, os.execve
+
+    @functools.wraps(real_exit)
+    def exit_now(status: int) -> NoReturn:
+        is_engines = sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.")
+        if is_engines or process.script is None:
+            real_exit(status)
+        process.script.end(status, is_orderly=False)
+
+    @functools.wraps(real_execve)
+    def execve(path: Any, argv: Any, env: Any) -> NoReturn:
+        if process.script is None:
+            real_execve(path, argv, env)
+        Recorder.set_paused(True)
+        # The program runs as a child, since this process has the session.
+        status = os.waitstatus_to_exitcode(os.waitpid(os.posix_spawn(path, argv, env), 0)[1])
+        process.script.end(status if status >= 0 else _SIGNALLED - status, is_orderly=False)
+
+    execv = functools.wraps(os.execv)(lambda path, argv: execve(path, argv, os.environ))
+    # A function is pickled by the name of the module that defines it.
+    for module in os, posix:
+        vars(module).update(_exit=exit_now, execve=execve, execv=execv)
 
 
 def _stream(descriptor: int) -> IO[str]:

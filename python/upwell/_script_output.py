@@ -17,7 +17,7 @@ from upwell._recording import unrecorded
 from upwell._serialization import dumps
 
 if TYPE_CHECKING:
-    from upwell._native import ObjectRef, Outgoing, Session
+    from upwell._native import ObjectRef, Outgoing, Run, Session
 
 OUTPUT_TOPIC = "script"
 """Of events that have a stream's index, an offset in it, and the bytes from there on as Latin-1."""
@@ -124,21 +124,24 @@ class _Stream:
 
 
 class Output:
-    def __init__(self, session: Session, name: str, driver: str) -> None:
-        self._session, self._name, self._driver = session, name, driver
+    def __init__(self, session: Session, name: str, run: Run, checkpoint: Outgoing | None) -> None:
+        self._session, self._name, self._driver, self._step = session, name, run.driver, run.id
+        self._checkpoint = checkpoint
         self._streams = _Stream(1), _Stream(2)
         self._rests: list[bytes] = []
         self._start()
         process.snapshot_hooks.append(self)
 
-    def end(
-        self, status: int, is_orderly: bool, checkpoint: Outgoing | None, successor: ObjectRef[Ending] | None
-    ) -> NoReturn:
+    def end(self, status: int, is_orderly: bool, successor: ObjectRef[Ending] | None) -> NoReturn:
         self._stop_relaying()
+        self._prepare_ending(successor)
+        Spooler.end_script(status, is_orderly)
+
+    def _prepare_ending(self, successor: ObjectRef[Ending] | None = None) -> None:
         blanks = [pickle.PickleBuffer(b"") for _ in range(3)]
         result = dumps(Ending(blanks[0], blanks[1:], [stream.pieces for stream in self._streams], successor))
         offsets = [stream.saved_bytes for stream in self._streams]
-        self._spooler.end_script(self._session, status, is_orderly, offsets, result, checkpoint)
+        self._spooler.prepare_ending(self._session, self._step, offsets, result, self._checkpoint)
 
     def before_snapshot(self) -> list[int]:
         self._spooler.stop()
@@ -156,6 +159,7 @@ class Output:
 
     def _start(self) -> None:
         self._spooler = Spooler([(stream.pipe, stream.file) for stream in self._streams])
+        self._prepare_ending()
         self._source, self._is_over = f"{self._name} pid={os.getpid()}", threading.Event()
         self._thread = threading.Thread(target=self._relay, name="upwell-relay", daemon=True)
         self._thread.start()
@@ -195,6 +199,7 @@ class Output:
         while (end := stream.saved_bytes + _PIECE_BYTES) <= size_bytes:
             # On the lease, so that it is no part of the history that a re-run is compared with.
             stream.pieces.append(self._session.put_code(dumps(stream.read(stream.saved_bytes, end))))
+            self._prepare_ending()
         if (stale_bytes := size_bytes - _STREAM_LAG_BYTES) > stream.kept_from:
             stream.kept_from = stale_bytes
             ctypes.CDLL(None).fallocate(stream.file, _PUNCH_HOLE, ctypes.c_long(0), ctypes.c_long(stale_bytes))

@@ -34,7 +34,8 @@ fn ask_main_thread() {
     }
     // SAFETY: any thread may add a pending call.
     let add = |_: Python| unsafe { ffi::Py_AddPendingCall(Some(call), std::ptr::null_mut()) } == 0;
-    let ask = move || Python::attach(|py| IS_ASKED.store(add(py), SeqCst));
+    // The interpreter of a submitted script ends before its step does.
+    let ask = move || _ = Python::try_attach(|py| IS_ASKED.store(add(py), SeqCst));
     if !IS_ASKED.swap(true, SeqCst) {
         let asker = thread::Builder::new().name("upwell-asker".into()).spawn(ask);
         *ASKER.lock() = asker.inspect_err(|_| IS_ASKED.store(false, SeqCst)).ok();

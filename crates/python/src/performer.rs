@@ -41,7 +41,7 @@ impl Performer {
             let listener = listener.clone();
             let call =
                 move |py: Python| _ = listener.call1(py, (id_bytes(py, step.result(0)),)).map_err(|it| it.print(py));
-            _ = thread::Builder::new().name("upwell-cancel".into()).spawn(|| Python::attach(call));
+            _ = thread::Builder::new().name("upwell-cancel".into()).spawn(|| Python::try_attach(call));
         };
         self.client().on_cancel(tell).or_raise()
     }

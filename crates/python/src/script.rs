@@ -3,25 +3,31 @@
 use std::io::{self, Read, Write};
 use std::os::fd::{BorrowedFd, RawFd};
 use std::os::unix::fs::FileExt;
-use std::{fs::File, mem, ptr, sync::Arc, thread, thread::JoinHandle, time::Duration};
+use std::{fs::File, mem, process, ptr, sync::Arc, thread, thread::JoinHandle, time::Duration};
 
 use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, poll};
-use upwell_client::{Host, Outgoing, Plain, Worker};
-use upwell_protocol::ObjectId;
+use upwell_client::{Host, Outgoing, Performer, Plain, Worker};
+use upwell_protocol::{ObjectId, TaskId};
 
-use crate::{payload::Source, session::Session};
+use crate::{host::Interpreter, payload::Source, session::Session};
 
 /// As much as a pipe can be made to hold, so that one read empties it.
 const PIPE_BYTES: usize = 1 << 20;
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
+/// A forked child may have been given the lock while another thread had it.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 /// What Python exits with if it cannot flush its streams.
 const FLUSH_FAILED: u8 = 120;
 
 unsafe extern "C" {
+    fn on_exit(handler: extern "C" fn(libc::c_int, *mut libc::c_void), argument: *mut libc::c_void) -> libc::c_int;
     fn __cxa_finalize(library: *mut libc::c_void);
 }
+
+/// How this process's script is to end, which must be known beforehand, since C code may exit at any moment.
+static ENDING: Mutex<Option<Ending>> = Mutex::new(None);
 
 struct Stream {
     pipe: File,
@@ -70,38 +76,52 @@ impl Spooler {
         self.join();
     }
 
-    fn end_script(
-        &self,
+    fn prepare_ending(
+        this: &Bound<Self>,
         session: &Session,
-        status: u8,
-        is_orderly: bool,
+        step: [u8; 24],
         offsets: [u64; 2],
         result: &Bound<PyAny>,
         checkpoint: Option<&Bound<PyAny>>,
     ) -> PyResult<()> {
-        let (py, client) = (result.py(), Arc::clone(&session.client));
+        let (client, step) = (Arc::clone(&session.client), ObjectId::from_bytes(step).task);
         let copy = |payload| Source::new(Some(&client), payload).map(Payload::new);
         let (result, checkpoint) = (copy(result)?, checkpoint.map(copy).transpose()?);
-        let ending = Ending { worker: Worker(&client), spooler: self, offsets, result, checkpoint };
-        if is_orderly {
-            // SAFETY: this thread has the interpreter's lock. It never returns to Python, and touches no object again
-            // but this one, which its caller keeps alive. The handler only makes system calls, and the last two
-            // calls are what `exit` does.
-            let has_flushed = unsafe {
-                libc::signal(libc::SIGABRT, outlast_abort as *const () as usize);
-                let has_flushed = ffi::Py_FinalizeEx() == 0;
-                __cxa_finalize(ptr::null_mut());
-                libc::fflush(ptr::null_mut());
-                has_flushed
-            };
-            ending.report(&Plain, if has_flushed { status } else { FLUSH_FAILED });
-        } else {
-            ending.report(&session.host(py), status);
+        let (spooler, pid) = (this.clone().unbind(), process::id());
+        let earlier = ENDING.lock().replace(Ending { client, step, pid, spooler, offsets, result, checkpoint });
+        if earlier.is_none() {
+            // SAFETY: the handler has the signature that is asked for, and this library is never unloaded.
+            unsafe { on_exit(handle_exit, ptr::null_mut()) };
         }
-        // The node ends the actor once it has the result. To leave before would be a crash.
-        while ending.worker.next_order(&Plain).is_ok() {}
+        Ok(())
+    }
+
+    #[staticmethod]
+    fn end_script(py: Python, status: u8, is_orderly: bool) {
+        let Some(ending) = ENDING.lock().take() else { return };
+        if !is_orderly {
+            ending.report(&Interpreter::new(py), status);
+        }
+        // SAFETY: this thread has the interpreter's lock, and never returns to Python. The handler only makes system
+        // calls, and the last two calls are what `exit` does.
+        let has_flushed = unsafe {
+            libc::signal(libc::SIGABRT, outlast_abort as *const () as usize);
+            let has_flushed = ffi::Py_FinalizeEx() == 0;
+            __cxa_finalize(ptr::null_mut());
+            libc::fflush(ptr::null_mut());
+            has_flushed
+        };
+        ending.report(&Plain, if has_flushed { status } else { FLUSH_FAILED })
+    }
+}
+
+/// C code has called `exit`, which has already destroyed this thread's own variables.
+extern "C" fn handle_exit(status: libc::c_int, _: *mut libc::c_void) {
+    let ending = ENDING.try_lock_for(LOCK_PATIENCE).and_then(|mut it| it.take_if(|it| it.pid == process::id()));
+    if let Some(ending) = ending {
         // SAFETY: it has no preconditions.
-        unsafe { libc::_exit(0) }
+        unsafe { libc::fflush(ptr::null_mut()) };
+        _ = thread::Builder::new().spawn(move || ending.report(&Plain, status as u8)).map(JoinHandle::join);
     }
 }
 
@@ -162,25 +182,31 @@ impl Payload {
     }
 }
 
-struct Ending<'a> {
-    worker: Worker<'a>,
-    spooler: &'a Spooler,
+struct Ending {
+    client: Arc<upwell_client::Session>,
+    step: TaskId,
+    /// A forked child has no part in it.
+    pid: u32,
+    spooler: Py<Spooler>,
     offsets: [u64; 2],
     result: Payload,
     checkpoint: Option<Payload>,
 }
 
-impl Ending<'_> {
-    fn report(&self, host: &impl Host, status: u8) {
+impl Ending {
+    fn report(&self, host: &impl Host, status: u8) -> ! {
+        let worker = Worker(&self.client);
+        Performer(&self.client).act_for(Some(self.step));
         let finish = || {
-            let [out, err] = self.spooler.join()?;
+            let [out, err] = self.spooler.get().join()?;
             let buffers = [vec![status], out.read_from(self.offsets[0]).ok()?, err.read_from(self.offsets[1]).ok()?];
             let checkpoint = self.checkpoint.as_ref().map(|it| it.outgoing(&it.buffers));
-            self.worker.finish(host, &[Ok(self.result.outgoing(&buffers))], checkpoint.as_ref(), None).ok()
+            worker.finish(host, &[Ok(self.result.outgoing(&buffers))], checkpoint.as_ref(), None).ok()
         };
-        if finish().is_none() {
-            // SAFETY: it has no preconditions. This is a crash, and is recovered from as one.
-            unsafe { libc::_exit(1) }
-        }
+        // The node ends the actor once it has the result. To leave before that is a crash.
+        let is_finished = finish().is_some();
+        while is_finished && worker.next_order(&Plain).is_ok() {}
+        // SAFETY: it has no preconditions.
+        unsafe { libc::_exit(1) }
     }
 }
