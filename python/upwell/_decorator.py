@@ -43,7 +43,7 @@ def remote(*targets: Any, **options: Any) -> Any:
         scheduling_strategy: "DEFAULT", "SPREAD" or a `NodeAffinitySchedulingStrategy`.
         deterministic: promises that running it again does the same, which saves waits and copies. It is checked.
         on_divergence: what happens if it is run again after a failure, and does something else: "fail", or "warn" and
-            go on. By default an actor fails, unless it has a GPU, and a task goes on.
+            go on. By default only an actor fails, in a call that it has answered, and not if it has a GPU.
 
     For tasks:
         num_returns: how many refs a call gives. A generator gives an `ObjectRefGenerator` unless this is a number, or
