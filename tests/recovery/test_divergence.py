@@ -1,10 +1,12 @@
 """What cannot be replayed is never silently different."""
 
+import asyncio
 import concurrent.futures
 import ctypes
 import gc
 import multiprocessing.pool
 import subprocess
+import sys
 import threading
 import time
 
@@ -204,6 +206,24 @@ def test_a_cold_cache_that_asks_for_more_from_the_same_line_gets_its_own_replies
     places = upwell.get(fill.remote(sink, tmp_path / "ran"))
     assert places == {key: place for place, key in enumerate(upwell.get(sink.all.remote()), 1)}
     assert sorted(places) == sorted(keys) and divergences(testbed) == []
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="asyncio has no timeout_at")
+def test_a_deadline_for_an_event_loop_is_not_past_in_a_replay(testbed, tmp_path):
+    async def time_left():
+        async with asyncio.timeout_at(time.monotonic() + 100) as timeout:
+            return timeout.when() - asyncio.get_running_loop().time()
+
+    @upwell.remote
+    def ask(sink, path):
+        left_s = asyncio.run(time_left())
+        upwell.get(sink.add.remote("asked"))
+        if is_first_run(path):
+            time.sleep(5)
+            crash()
+        return left_s
+
+    assert upwell.get(ask.remote(Sink.remote(), tmp_path / "ran")) > 95
 
 
 def test_a_pools_results_come_in_the_order_in_which_they_came(testbed, tmp_path):

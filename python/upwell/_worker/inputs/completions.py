@@ -19,6 +19,7 @@ from upwell._worker.overlap.spawning import here
 def install() -> None:
     when_imported("concurrent.futures", _record_futures)
     when_imported("asyncio", _record_asyncio)
+    when_imported("asyncio", _record_deadlines)
     when_imported("multiprocessing.pool", _record_pools)
 
 
@@ -141,6 +142,22 @@ def _record_pools(module: Any) -> None:
 
     for name, method in ("__init__", begin), ("_set", arrive), ("next", take), ("__next__", take):
         sites.replace(module.IMapUnorderedIterator, name, method)
+
+
+def _record_deadlines(asyncio: Any) -> None:
+    """A loop goes by the present, and a replayed clock by the past. So a replay has as long as the first run had."""
+    if not (real := getattr(asyncio, "timeout_at", None)):
+        return
+
+    def timeout_at(when: float | None) -> Any:
+        loop = asyncio._get_running_loop()
+        if loop and when is not None and (site := branches.has_own_loop() and _site(sites.caller(), "timeout_at")):
+            if past := recall(site):
+                return real(loop.time() + past[0])
+            record(site, when - loop.time())
+        return real(when)
+
+    asyncio.timeout_at = sites.replace(asyncio.timeouts, "timeout_at", timeout_at)
 
 
 def _record_asyncio(asyncio: Any) -> None:
