@@ -66,6 +66,7 @@ def _draw_for_child() -> None:
 def _part_from_parent() -> None:
     """A child keeps a seed that user code chose, as it would anywhere. Python itself has reseeded `random`."""
     fresh = _forking.seed
+    Generator.has_a_state_for_each_branch = False  # A child has no branches, and could record no seed for one.
     chosen = {name: generator.chosen_stream() for name, generator in _generators.items() if name != "random"}
     _start({name: chosen.get(name) or Stream(fresh, is_new=True) for name in _LIBRARIES})
 
