@@ -11,7 +11,8 @@ The driver got nothing done for 48 s, though five other nodes were in reach.
 - A node that the leader has not answered for a second asks to join through the voters, and half of them are enough again.
 - A stand-in that gives up on a shard's home node hands the shard to a backup, which may reach it.
 
-**Tests.** `durability/broken_link_to_leader_stops_driver.py`, and `a_node_that_cannot_reach_the_leader…` in the coordinator.
+**Tests.** `durability/broken_link_to_leader_stops_driver.py`, and `a_node_that_cannot_reach_the_leader…` in the coordinator. A first
+version of the program was often right without the fix, since the shard may go to a third node. Its tasks now need the driver's machine.
 
 **Cost.** Up to four more messages with each ping of a silent node. A shard whose home is slow to catch up changes hands at each eviction.
 Neither is measured. There is a new message.

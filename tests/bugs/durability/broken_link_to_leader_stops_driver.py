@@ -1,13 +1,14 @@
 # Bug A7: fixed.
-"""The link breaks between the leader and a driver's machine. That node is declared dead, its shard goes to the leader,
-and the driver gets nothing done for as long as the link is broken. It should go on, also after its node has restarted.
+"""The link breaks between the leader and a driver's machine. That node is declared dead and kept out, and its shard may
+go to the leader. The driver, whose tasks need its own machine, gets nothing done for as long as the link is broken. It
+should go on, also after its node has restarted.
 """
 
 from _tools import *
 
 COUNT = """
 import time
-square = ray.remote(lambda number: number * number)
+square = ray.remote(lambda number: number * number).options(resources={"m3": 1})
 for number in range(10**6):
     assert ray.get(square.remote(number)) == number * number
     print(number, flush=True)
@@ -16,7 +17,8 @@ for number in range(10**6):
 
 
 def main():
-    leader, home, _ = hosts = [Host(number, is_apart=True) for number in (1, 2, 3)]
+    # The leader is the first backup of the last node's shard.
+    leader, _, home = hosts = [Host(number, is_apart=True) for number in (1, 2, 3)]
     address = form(hosts).replace(leader.endpoint, ",".join(host.endpoint for host in hosts))
     counted = Path(DIR, "counted")
     script = f"import upwell as ray; ray.init(address={address!r})\n{COUNT}"
