@@ -1,4 +1,4 @@
-# Bug X3: open.
+# Bug X3: fixed.
 """A task that makes a folder leaves a link in /tmp, named by its ID. Another user reads the path from it, and plants
 links for the next IDs, with which those tasks raise ValueError. All ten should return, and the other user should
 learn no path."""
