@@ -154,6 +154,7 @@ pub fn check_folder(dir: &Path) -> Result<(), Error> {
         "id" | "fingerprint" => has_id,
         "failures" => has_id || is_empty(path),
         name if PARTS.contains(&name) => is_empty(path),
+        name if name.starts_with("abandoned-") => has_id,
         // What the node prints may be sent here, and its key may have any name.
         name => name.ends_with(".log") || (path.metadata().is_ok_and(is_small_file) && Key::load(path).is_ok()),
     };
