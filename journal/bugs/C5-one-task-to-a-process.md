@@ -20,4 +20,8 @@ a machine at a load of 80: a chain of 1,000 took 78 s, `fib(20)` took 12 s and 2
 Every declared child is now logged and
 scheduled like any task. The figures in `docs/` that rest on kept children were not measured again.
 
+With every child going through its node, the message that says a task has begun took a third more of the nodes' CPU, and a node had 55 peers where
+`lasting_overflow_goes_to_a_few_helpers_and_seldom_through_a_global_scheduler` allows 48 (*simulated*). So a task that is known to be brief now goes
+as a bundle of one, and sends no such message. As in any bundle, its first crash costs no retry.
+
 **Format.** `Op::Submit` has no `child`, and `Reply::Brief`, `Place::Child`, `Step::children` and the counts of kept children are gone.

@@ -416,7 +416,7 @@ pub enum Reply {
     Differed,
     /// Tasks of one function, for an idle worker to run in order. Each begins as the last finishes, unless the worker
     /// has said [`Op::Decline`], as it must if a task is about to block or [`BUNDLE_LIFE`] is over. Only the first has
-    /// the code among its values.
+    /// the code among its values. A brief task may be a bundle by itself, which spares it an [`Op::Begin`].
     Bundle(Vec<Run>),
     /// Become this actor, from a checkpoint in place of its constructor. `spec` has no arguments.
     ///

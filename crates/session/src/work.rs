@@ -79,7 +79,7 @@ pub struct Work {
     pub(crate) program_ahead: Option<CallerId>,
     orders: VecDeque<Order>,
     bundle: Option<Bundle>,
-    /// The next order follows another in its bundle.
+    /// The next order follows another in its bundle, or is all of it.
     is_next_bundled: bool,
     steps: Map<TaskId, Step>,
     actor_step: Option<TaskId>,
@@ -101,6 +101,7 @@ impl Work {
 
     /// `deliveries` has the values of all the runs, in order.
     pub(crate) fn push_bundle(&mut self, now: Time, runs: Vec<Run>, deliveries: Vec<Delivery>) {
+        self.is_next_bundled = runs.len() == 1;
         let (code, mut deliveries) = (deliveries.first().cloned(), deliveries.into_iter());
         let complete = |run: Run| {
             let code = code.as_ref().filter(|_| run.values.len() < run.spec.needs.len()).cloned();

@@ -26,6 +26,8 @@ pub(crate) struct Attempt {
     pub is_pending: bool,
     /// How many submissions, puts, waits and items it has made, new or repeated.
     pub outputs: u64,
+    /// It is a bundle of one, so its worker does not say when it begins.
+    pub is_unannounced: bool,
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
     /// How many tasks lie between its driver and this one.
@@ -76,6 +78,7 @@ impl Attempt {
             blocked: 0,
             is_pending: false,
             outputs: 0,
+            is_unannounced: false,
             followers: VecDeque::new(),
             depth: 0,
             borrower: None,

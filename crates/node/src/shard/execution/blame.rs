@@ -94,7 +94,7 @@ impl Blame {
     pub fn new(attempts: BTreeMap<TaskId, &Attempt>) -> Self {
         let mut suspects = Vec::new();
         for (task, attempt) in &attempts {
-            if !attempt.followers.is_empty() {
+            if attempt.is_unannounced || !attempt.followers.is_empty() {
                 suspects.push(*task);
                 suspects.extend(&attempt.followers);
             }

@@ -58,7 +58,8 @@ pub(crate) fn lead(
 ) -> (Reply, VecDeque<TaskId>) {
     let code = run.spec.code().filter(|_| local.load().queued > 0);
     let Some(size @ 2..) = code.map(|code| run_times.bundle_size(code, local.even_share())) else {
-        return (Reply::Run(run), VecDeque::new());
+        let is_brief = run.spec.code().is_some_and(|code| run_times.is_brief(code));
+        return (if is_brief { Reply::Bundle(vec![run]) } else { Reply::Run(run) }, VecDeque::new());
     };
     let runs = fill(cx, ledger, local, run, size);
     let followers = runs[1..].iter().map(|run| run.spec.id).collect();

@@ -255,10 +255,12 @@ impl Executor {
             true => bundle::lead(cx, ledger, &mut self.staffing.local, &self.run_times, run),
             false => (Reply::Run(run), VecDeque::new()),
         };
-        cx.reply(session, reply);
         let is_alone = followers.is_empty();
+        let is_unannounced = is_alone && matches!(reply, Reply::Bundle(_));
+        cx.reply(session, reply);
         self.begin_task(cx.now, ledger, id, session, followers);
         self.attempts.entry(id).and_modify(|attempt| (attempt.is_timed, attempt.is_pending) = (is_alone, true));
+        self.attempts.entry(id).and_modify(|attempt| attempt.is_unannounced = is_unannounced);
         true
     }
 
