@@ -9,6 +9,10 @@ asking for a value and noting the ticket, and inside `Condition.__enter__`, whic
 **Fix.** A batch is a native context manager. The futures' locks are entered by native code, an unknown ticket is passed over, the
 thread marks itself as running, and no callback can end it.
 
+After that, `interrupt_breaks_later_futures.py` still hung once on a busy machine, and not again in over a hundred runs of it and its
+like. Its first interrupt lands in the import of the futures' module. Of 3,000 interrupts aimed at that import, 10 left Python's import lock
+held, which gives just that hang. So `init` now imports it. That this was the cause is likely, and not proven.
+
 **Tests.** `tests/bugs/calls/interrupt_leaves_batch_open.py`, `interrupt_breaks_later_futures.py`,
 `cancel_breaks_later_futures.py`.
 

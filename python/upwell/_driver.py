@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import importlib
 import os
 import sys
 import threading
@@ -230,6 +231,8 @@ def init(
         _driver, process.attachment = driver, Attachment(session, program)
         process.address = driver["address"]
         _for_spawned_children()["upwell"] = process.address, program.namespace
+        # At its first use, a Ctrl-C could land in the import and leave Python's own lock held.
+        importlib.import_module("upwell._futures")
         for hook in after_init:
             hook()
         return _driver
