@@ -18,6 +18,6 @@ a rename 6.5 ms, a flushed line 5.3 ms, a small read 0.8 ms and a bare append 0.
 **What is left.** An append by `os.write` to a bare descriptor is sent to the log, but waits for no save and no sync. The main job makes one for every call, and
 two saves and a sync would have multiplied its overhead. It is exact through a worker's death, but the last few before a machine's may be made twice.
 
-[The documents](../../docs/inputs.md#changes-are-made-once) list what no engine can give. Besides: a child that is waited for in a later call than
+[The documents](../../docs/inputs.md#changes-are-made-once) list what no engine can give. A `flock` is recorded too, and is taken again if its file was still open. Besides: a child that is waited for in a later call than
 started it, or that may have been talked to in a way that is not recorded, is started again. And code that keeps ending its own process is at last made to forget
 its tape, changes included ([A2](A2-kills-redraw-inputs.md)). Keeping them would hand it back the very file that kills it.
