@@ -81,8 +81,8 @@ class Pool:
         if context:
             logging.getLogger(__name__).warning("The 'context' argument is ignored: the cluster starts the processes.")
         size = _connect(processes, ray_address)
-        # With a checkpoint beside every reply, recovery never runs a finished call again.
-        options = {"scheduling_strategy": "SPREAD", "checkpoint": "every_call"} | (ray_remote_args or {})
+        # A finished call's reply is kept, whatever a replay of it gives.
+        options = {"scheduling_strategy": "SPREAD", "on_divergence": "warn"} | (ray_remote_args or {})
         self._class: Any = remote(PoolActor).options(**options)
         self._setup = [put((initializer, tuple(initargs or ())))]
         self._chunks_per_life = maxtasksperchild or math.inf
