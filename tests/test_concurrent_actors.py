@@ -292,7 +292,7 @@ def test_an_actor_that_always_has_a_call_running_is_checkpointed(tmp_path, kind)
         time.sleep(0.025)
         return (tmp_path / "saved").exists()
 
-    busy, calls = remote(max_concurrency=8)(kind).remote(tmp_path), []
+    busy, calls = remote(max_concurrency=8, checkpoint="pickle")(kind).remote(tmp_path), []
     until(call_again)
     get(calls)
     kill_process_of(busy, tmp_path)

@@ -35,7 +35,7 @@ def test_an_old_actor_replays_all_of_its_calls_only_if_it_has_no_checkpoint(chec
 def test_a_checkpoint_does_not_wait_behind_a_long_queue_of_slow_calls(disconnected, tmp_path):
     saved_again = tmp_path / "saved again"
 
-    @upwell.remote
+    @upwell.remote(checkpoint="pickle")
     class Plodder:
         def __getstate__(self):
             if attempt(tmp_path / "saves") > 1:  # the constructor's is the first

@@ -30,7 +30,7 @@ def length(value):
     return len(value)
 
 
-@upwell.remote(num_cpus=0)
+@upwell.remote(num_cpus=0, checkpoint="pickle")
 class Hoarder:
     def __init__(self):
         self.hoard = []

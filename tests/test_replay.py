@@ -36,7 +36,7 @@ def test_kill_can_allow_a_restart():
 
 
 def test_a_checkpoint_holds_writable_arrays_refs_and_handles(tmp_path):
-    @remote
+    @remote(checkpoint="pickle")
     class Holder:
         def __init__(self, path):
             attempt(path)

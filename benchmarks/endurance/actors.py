@@ -5,6 +5,7 @@ import itertools
 import time
 
 import upwell
+from upwell import _process
 
 from ..training.work import spin
 from . import testbed
@@ -23,10 +24,18 @@ def fold(digest: int, number: int) -> int:
 class Elder:
     def __init__(self, checkpoints: bool):
         self.world, self.digest, self.calls, self.first_here = bytearray(STATE_BYTES), 0, 0, 0
-        self.obstacle = None if checkpoints else (_ for _ in ())  # A generator cannot be saved.
+        self.obstacle = None if checkpoints else (_ for _ in ())  # A generator cannot be pickled.
+        _process.process.snapshot_hooks.append(self)
 
     def __setstate__(self, state: dict) -> None:
         vars(self).update(state, first_here=state["calls"])
+
+    def before_snapshot(self) -> list[int]:
+        return []
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        if is_restored:
+            self.first_here = self.calls
 
     def step(self, number: int) -> None:
         self.digest, self.calls = fold(self.digest, number), self.calls + 1
@@ -61,7 +70,8 @@ def revive(calls: int, actors: int = 1, checkpoints: bool = True, from_task: boo
     with testbed.connected() as cluster:
         home = testbed.own_node(cluster)
         victim = next(node for node in cluster.nodes() if node != home)
-        elders = [testbed.near(victim, Elder).remote(checkpoints) for _ in range(actors)]
+        kind = Elder if checkpoints else Elder.options(checkpoint="pickle")
+        elders = [testbed.near(victim, kind).remote(checkpoints) for _ in range(actors)]
         began_s = time.monotonic()
         if from_task:
             signal = testbed.near(home, Elder).remote(True)
@@ -109,7 +119,7 @@ def measure_history(calls: int = 1_000_000) -> dict:
     return {"points": points, "right": all(point["right"] for point in points)}
 
 
-@upwell.remote
+@upwell.remote(checkpoint="pickle")
 class Timekeeper:
     """Counts the whole gap between two calls as a pause if it was checkpointed in that gap."""
 

@@ -150,7 +150,7 @@ class Workload:
 
     def private_actor(self) -> None:
         name, options = self.make.name(), self.make.options()
-        checkpoint = self.random.choice(["auto", "auto", "every_call"])
+        checkpoint = self.random.choice(["auto", "pickle", "every_call"])
         ledger = self.recorder.do("create", Ledger.options(checkpoint=checkpoint, **options).remote, actor=name)
         for _ in range(self.random.randint(1, 3)):
             self._use_ledger(name, ledger)

@@ -5,7 +5,7 @@
 **Cause.** No whole pickle is ever loaded on trial, and the calls before it were gone.
 
 **Fix.** A worker that cannot load a checkpoint, or that crashes in loading it, has its job [fall back](K2-snapshot-fits-no-machine.md) on the history behind it.
-That includes the constructor, whose inputs are now logged.
+That includes the constructor, whose inputs are now logged. And by default [the checkpoint is an image](K4-pickle-is-trusted.md), which is tried before it counts.
 
 **Tests.** `own_class_does_not_load.py`, `later_instance_does_not_load.py`.
 

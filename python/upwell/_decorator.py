@@ -64,7 +64,7 @@ def remote(*targets: Any, **options: Any) -> Any:
         name, namespace, get_if_exists: see `get_actor`.
         lifetime: "detached" to live without handles, until it is killed.
         checkpoint: "every_call" for an actor that reads clocks or devices, and so cannot be replayed.
-            "snapshot" to be saved only by images of its process, and "pickle" never to be.
+            "pickle" to be saved by pickles instead of images of its process, and "snapshot" never to be.
 
     An actor's state is what its instance refers to, and the globals and class attributes of your own code. See
     `upwell.actor` for one that cannot be checkpointed.

@@ -20,6 +20,7 @@ from upwell.exceptions import TaskCancelledError
 
 if TYPE_CHECKING:
     import asyncio
+    from types import FrameType
 
     from upwell._native import Branch, Incoming, Session
 
@@ -45,6 +46,10 @@ def awaitable_of(ref: ObjectRef[T]) -> asyncio.Future[T]:
 
 def are_any_awaited() -> bool:
     return any(resolver.is_busy() for resolver in list(_resolvers.values()))
+
+
+def is_resolvers_rest(frame: FrameType) -> bool:
+    return frame.f_code is _Resolver._has_work.__code__ and not are_any_awaited()
 
 
 def payload_future_of(ref: ObjectRef[Any]) -> Future[Incoming]:

@@ -322,6 +322,14 @@ class Restore:
 class Checkpoint:
     """An order to call `Session.checkpoint`."""
 
+    @property
+    def is_pressing(self) -> bool:
+        """Whether the history is heavy, or keeps an actor alive to which this process has no handle."""
+
+    @property
+    def is_leaving(self) -> bool:
+        """Whether the actor is about to move."""
+
 @final
 class PastTurns:
     """Comes before a concurrent actor's replay: some of what it reported, and steps that will not be run again."""
@@ -497,7 +505,7 @@ class Capturer:
     def cursor(self) -> bytes | None:
         """Where the inputs of the thread's step stand. None while it has yet to get past its history."""
 
-    def begin(self, *, is_in_step: bool) -> None:
+    def begin(self, *, is_in_step: bool, is_unrepeatable: bool) -> None:
         """The state has just been captured. `end` must follow, and nothing may be under way."""
 
     def name_base(self) -> ObjectRef[Any]: ...

@@ -1,10 +1,9 @@
 """Classes that run as actors, and the handles through which they are called.
 
-A checkpoint holds the instance, the globals and class attributes of your own code, the global generators, and what the
-actor has done to its process. An actor that holds something that cannot be saved, or uses native code that is not
-known to keep its state in its objects, is saved by snapshots of its whole process instead.
+An actor is saved by snapshots of its whole process. One that asks for pickles, or can have no snapshot, is saved as its
+instance, the globals and class attributes of your own code, the global generators, and what it has done to its process.
 
-To be pickled, such a class can define `__upwell_save__(self)`, which returns something that pickles, and
+To be pickled, a class can define `__upwell_save__(self)`, which returns something that pickles, and
 `__upwell_restore__(self, saved)`, which is called on a blank instance in place of `__init__`. Or it can name packages
 whose native code keeps no state: `__upwell_stateless__ = ["fastmath"]`. `testing.check_replay` finds mistakes.
 """

@@ -7,7 +7,7 @@ import time
 import pytest
 
 import upwell
-from recovery.test_threads import await_checkpoint
+from recovery.test_threads import await_checkpoint, with_each_checkpoint
 from support import attempt, until
 from upwell import get, method, remote
 from upwell.exceptions import ActorDiedError
@@ -36,8 +36,9 @@ async def never_rest():
         await asyncio.sleep(3600)
 
 
-def test_a_batcher_makes_the_same_batches_and_is_checkpointed_while_it_waits(testbed, tmp_path):
-    @remote
+@with_each_checkpoint
+def test_a_batcher_makes_the_same_batches_and_is_checkpointed_while_it_waits(testbed, tmp_path, options):
+    @remote(**options)
     class Batcher:
         def __init__(self):
             attempt(tmp_path / "constructed")
@@ -77,9 +78,10 @@ def test_a_batcher_makes_the_same_batches_and_is_checkpointed_while_it_waits(tes
     assert (tmp_path / "constructed").read_text() == "."
 
 
+@with_each_checkpoint
 @pytest.mark.parametrize("rests", [True, False])
-def test_each_call_of_a_polling_coroutine_takes_effect_once(testbed, rests):
-    @remote
+def test_each_call_of_a_polling_coroutine_takes_effect_once(testbed, rests, options):
+    @remote(**options)
     class Reporter:
         async def start(self, sink):
             self.is_running, self.ticks = True, 0

@@ -97,7 +97,7 @@ def test_an_actor_whose_replay_differs_fails_naming_the_call_and_the_cure(testbe
     before = upwell.get(sink.all.remote())
     upwell.kill(fickle, no_restart=False)
     with pytest.raises(
-        ActorDiedError, match=rf"Fickle\.{method} was run again.*{difference}.*Give the class __upwell_save__"
+        ActorDiedError, match=rf"Fickle\.{method} was run again.*{difference}.*give the class checkpoint="
     ):
         upwell.get(fickle.all_places.remote())
     assert upwell.get(sink.all.remote()) == before

@@ -203,7 +203,7 @@ def test_a_cursor_with_rows_to_give_is_replayed():
 
 
 @pytest.mark.parametrize("is_saveable", [False, True])
-def test_only_an_actor_that_can_be_checkpointed_is_told_to_be_so_after_every_call(is_saveable):
+def test_an_actor_whose_replay_differs_is_told_to_be_so_after_every_call(is_saveable):
     class Fickle:
         def __init__(self):
             self.numbers = None if is_saveable else (number for number in range(9))
@@ -214,4 +214,4 @@ def test_only_an_actor_that_can_be_checkpointed_is_told_to_be_so_after_every_cal
 
     with pytest.raises(upwell.exceptions.ActorDiedError, match="its reply was different") as raised:
         replies_of(Fickle, is_killed=True, checkpoint="auto")
-    assert ("every_call" in str(raised.value)) == is_saveable
+    assert "every_call" in str(raised.value)

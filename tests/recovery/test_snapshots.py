@@ -133,13 +133,68 @@ def test_an_actor_that_cannot_be_pickled_comes_back_from_a_snapshot(testbed, tmp
         replies += upwell.get([simulator.step.remote() for _ in range(5)])
     assert replies == twin_steps(len(replies))
     assert beginnings(tmp_path) == 1
-    (warning,) = testbed.warnings()
-    assert "so it is saved by snapshots of its process" in warning and "that this native code reads" in warning
+
+
+def test_an_actor_that_can_have_no_snapshot_turns_to_pickles(testbed):
+    @upwell.remote
+    class Client:
+        def __init__(self):
+            self.calls, self.listener = 0, socket.create_server(("127.0.0.1", 0))
+
+        def __getstate__(self):
+            return {"calls": self.calls}
+
+        def count(self):
+            self.calls += 1
+            return self.calls
+
+    client, counts = Client.remote(), []
+
+    def is_pickled():
+        counts.append(upwell.get(client.count.remote()))
+        return testbed.listed("Client")[0]["restores_from"] == "pickle"
+
+    until(is_pickled)
+    testbed.kill_node_of("Client")
+    assert upwell.get(client.count.remote()) == len(counts) + 1
+
+
+def test_an_idle_actor_has_a_snapshot_only_to_let_go_of_much(idle_testbed):
+    idle_testbed.start()
+    light, heavy = Ledger.remote(), upwell.remote(type("Heavy", (Ledger.__ray_actor_class__,), {})).remote()
+    upwell.get([light.count.remote(), heavy.__ray_call__.remote(lambda *_: None, bytes(20 << 20))])
+    await_origin(idle_testbed, "Heavy", "snapshot")
+    assert idle_testbed.listed("Ledger")[0]["restores_from"] == "constructor"
+
+
+def test_the_reply_to_a_call_that_reads_by_way_of_c_waits_for_a_snapshot(idle_testbed, tmp_path):
+    @upwell.remote
+    class Reader:
+        def read(self, path):
+            libc, byte = ctypes.CDLL(None), ctypes.create_string_buffer(4096)
+            descriptor = libc.open(os.fsencode(path), os.O_RDONLY)
+            libc.read(descriptor, byte, len(byte))
+            libc.close(descriptor)
+            self.first = byte.raw[:1]
+
+        def recall(self):
+            return self.first
+
+    idle_testbed.start()
+    reader = Reader.remote()
+    for contents in b"a", b"b":
+        (tmp_path / "file").write_bytes(contents * 4096)
+        upwell.get(reader.read.remote(str(tmp_path / "file")))
+    (tmp_path / "file").write_bytes(b"c" * 4096)
+    idle_testbed.kill_node_of("Reader")
+    assert upwell.get(reader.recall.remote()) == b"b"
 
 
 def test_an_actor_that_has_no_pickle_is_warned_only_if_it_can_have_no_snapshot_either(idle_testbed):
     @upwell.remote(num_cpus=0)
     class Keeper:
+        __upwell_stateless__ = ()  # So it asks for pickles.
+
         def __init__(self, make):
             self.kept = make()
 
@@ -155,6 +210,8 @@ def test_an_actor_that_has_no_pickle_is_warned_only_if_it_can_have_no_snapshot_e
 def test_a_capture_that_only_looks_for_obstacles_leaves_none_behind(testbed):
     @upwell.remote(runtime_env={"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "4"}})
     class Keeper:
+        __upwell_stateless__ = ()
+
         def __init__(self):
             gc.disable()
             self.kept = (_ for _ in ())
@@ -330,7 +387,7 @@ def test_what_no_snapshot_can_hold_is_named(testbed):
     listener.run.remote()
     (warning,) = until(testbed.warnings)
     assert "Listener.run runs for long, and can have no snapshot" in warning and "socket" in warning
-    assert testbed.listed("Listener")[0]["restores_from"] == "pickle"
+    assert testbed.listed("Listener")[0]["restores_from"] == "constructor"
 
 
 def library_in(folder):
@@ -344,15 +401,16 @@ def test_a_snapshot_that_fits_no_machine_and_has_no_history_is_kept_until_one_th
 
     @upwell.remote(num_cpus=0)
     class Simulator(globals()["Simulator"].__ray_actor_class__):
-        def __init__(self, _too_much_to_keep):
+        def __init__(self):
             super().__init__(tmp_path)
             with upwell.unrecorded():
                 self.library = os.open(library, os.O_RDONLY)
 
-    simulator = Simulator.remote(bytes(20 << 20))
+    simulator = Simulator.remote()
+    upwell.get([simulator.__ray_call__.remote(lambda *_: None, os.urandom(1 << 20)) for _ in range(20)])
+    until(lambda: testbed.listed("Simulator")[0]["replay_steps"] == 0)  # That was too much to keep.
     replies = step_until_imaged(testbed, simulator)
-    library.rename(tmp_path / "away")
-    testbed.kill_node_of("Simulator")
+    testbed.kill_node_of("Simulator", lambda: library.rename(tmp_path / "away"))
     waiting = simulator.step.remote()
     (warning,) = until(lambda: [each for each in testbed.warnings() if "cannot be restored" in each])
     assert str(library) in warning
@@ -373,7 +431,7 @@ def test_a_task_whose_savepoints_fit_no_machine_is_replayed_from_its_beginning(t
 
     ledger = Ledger.remote()
     result = tied.remote(ledger)
-    for kill in testbed.kill_worker_of, lambda name: (library.unlink(), testbed.kill_node_of(name)):
+    for kill in testbed.kill_worker_of, lambda name: testbed.kill_node_of(name, library.unlink):
         until(lambda: any(row["has_savepoint"] for row in testbed.listed("tied")))
         kill("tied")
         await_more(ledger)
@@ -405,4 +463,4 @@ def test_a_history_is_not_given_up_for_a_snapshot_that_other_machines_could_not_
     scratcher.run.remote()
     (warning,) = until(testbed.warnings)
     assert "too few machines could restore it" in warning and "scratch, which it made in no shared folder" in warning
-    assert testbed.listed("Scratcher")[0]["restores_from"] == "pickle"
+    assert testbed.listed("Scratcher")[0]["restores_from"] == "constructor"

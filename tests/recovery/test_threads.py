@@ -114,27 +114,37 @@ class Loader:
         return self.ready.popleft() if self.kind == "poll" else self.queue.get(timeout=30)
 
 
+with_each_checkpoint = pytest.mark.parametrize(
+    "options",
+    [{"checkpoint": "pickle"}, {"runtime_env": {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.2"}}}],
+    ids=["pickle", "snapshot"],
+)
+
+
 def await_checkpoint(testbed, name):
     until(lambda: testbed.listed(name)[0]["replay_steps"] == 0)
 
 
+@with_each_checkpoint
 @pytest.mark.parametrize("kind", ["poll", "produce", "iterate"])
-def test_a_prefetch_thread_goes_on_where_it_was(testbed, tmp_path, kind):
-    loader = remote(Loader).remote(tmp_path, kind)
+def test_a_prefetch_thread_goes_on_where_it_was(testbed, tmp_path, kind, options):
+    is_saved = kind != "iterate" or "checkpoint" not in options
+    loader = remote(**options)(Loader).remote(tmp_path, kind)
     taken = [get(loader.take.remote()) for _ in range(20)]
-    if kind != "iterate":
+    if is_saved:
         await_checkpoint(testbed, "Loader")
     for kill in testbed.kill_worker_of, testbed.kill_node_of:
         taken += [get(loader.take.remote()) for _ in range(20)]
         kill("Loader")
     taken += [get(loader.take.remote()) for _ in range(20)]
     assert taken == list(range(80))
-    assert (tmp_path / "constructed").read_text() == ("..." if kind == "iterate" else ".")
+    assert (tmp_path / "constructed").read_text() == ("." if is_saved else "...")
 
 
+@with_each_checkpoint
 @pytest.mark.parametrize("rests", [True, False])
-def test_each_call_of_a_polling_thread_takes_effect_once(testbed, rests):
-    @remote
+def test_each_call_of_a_polling_thread_takes_effect_once(testbed, rests, options):
+    @remote(**options)
     class Reporter(Replayed):
         def start(self, sink):
             self.stop, self.acknowledged = threading.Event(), []
@@ -171,8 +181,36 @@ def test_each_call_of_a_polling_thread_takes_effect_once(testbed, rests):
     assert not is_alive
 
 
-def test_an_executor_and_timers_survive(testbed):
-    @remote
+def test_an_actor_that_always_has_a_call_running_has_snapshots(testbed, tmp_path):
+    @remote(max_concurrency=8)
+    class Busy:
+        def __init__(self):
+            attempt(tmp_path / "constructed")
+            self.served = []
+
+        def serve(self, number):
+            time.sleep(0.07)
+            self.served.append(number)
+
+        def read(self):
+            return sorted(self.served)
+
+    def call_again():
+        calls.extend([busy.serve.remote(len(calls) + number) for number in range(20)])
+        get(calls[:-8])
+        return testbed.listed("Busy")[0]["restores_from"] == "snapshot"
+
+    busy, calls = Busy.remote(), []
+    until(call_again)
+    get(calls)
+    testbed.kill_node_of("Busy")
+    assert get(busy.read.remote()) == list(range(len(calls)))
+    assert (tmp_path / "constructed").read_text() == "."
+
+
+@pytest.mark.parametrize("checkpoint", ["pickle", "auto"])
+def test_an_executor_and_timers_survive(testbed, checkpoint):
+    @remote(checkpoint=checkpoint)
     class Mapper:
         def __init__(self, sink):
             self.pool, self.sink, self.order, self.ticks = ThreadPoolExecutor(4), sink, [], 0
@@ -326,7 +364,7 @@ def test_a_replay_that_has_differed_does_not_wait_long_for_a_thread_that_it_no_l
 
 
 def test_a_librarys_thread_that_runs_the_actors_code_is_not_lost_to_a_checkpoint(testbed):
-    @remote
+    @remote(checkpoint="pickle")
     class Ticker:
         def __init__(self):
             self.ticks = queue.Queue(1)

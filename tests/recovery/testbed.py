@@ -53,8 +53,13 @@ class Testbed:
         with contextlib.suppress(psutil.NoSuchProcess):
             _kill([self._nodes[node], *self._nodes[node].children(recursive=True)])
 
-    def kill_node_of(self, name):
-        self.kill_node(self.node_of(name))
+    def kill_node_of(self, name, meanwhile=None):
+        """No checkpoint of that node's can be of a later moment than `meanwhile` is called in."""
+        node = self.node_of(name)
+        if meanwhile:
+            self._nodes[node].suspend()
+            meanwhile()
+        self.kill_node(node)
 
     def kill_worker_of(self, name):
         """Kills every worker of that node, since nothing outside can tell them apart."""

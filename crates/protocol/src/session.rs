@@ -296,6 +296,17 @@ impl Op {
     }
 }
 
+/// What an actor's history has come to, for a worker that weighs an image against it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Backlog {
+    /// It is long, or keeps much alive, however little the processor has had to do.
+    pub is_heavy: bool,
+    /// The actor is about to move, and would have to replay it.
+    pub is_leaving: bool,
+    /// The other actors that it keeps alive.
+    pub handles: Vec<ObjectId>,
+}
+
 /// What a checkpoint that was begun earlier has come to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Capture {
@@ -303,6 +314,8 @@ pub struct Capture {
     pub state: Value,
     /// A large part that later checkpoints may share. It becomes an object on the worker's lease, as if it were put.
     pub base: Option<(TaskId, Value)>,
+    /// What it covers could not be replayed, and so is no use as a fallback.
+    pub is_unrepeatable: bool,
 }
 
 impl Capture {
@@ -430,7 +443,7 @@ pub enum Reply {
         /// The history behind the checkpoint has been kept, so the job does not depend on it.
         has_fallback: bool,
     },
-    Checkpoint,
+    Checkpoint(Backlog),
     /// Says whether the [`Capture`] has taken the place of the history before it, and its base has been made.
     Checkpointed {
         is_kept: bool,

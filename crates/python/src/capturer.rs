@@ -77,9 +77,9 @@ impl Capturer {
         self.client().cursor().or_raise()
     }
 
-    #[pyo3(signature = (*, is_in_step))]
-    fn begin(&self, is_in_step: bool) -> PyResult<()> {
-        self.client().begin(is_in_step).or_raise()
+    #[pyo3(signature = (*, is_in_step, is_unrepeatable))]
+    fn begin(&self, is_in_step: bool, is_unrepeatable: bool) -> PyResult<()> {
+        self.client().begin(is_in_step, is_unrepeatable).or_raise()
     }
 
     fn name_base(&self) -> PyResult<ObjectRef> {

@@ -25,7 +25,10 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
             let unopened = Mutex::new(Some(checkpoint));
             Restore { client: client.clone(), spec, gpus, has_fallback, unopened }.into_bound_py_any(py)
         }
-        Order::Checkpoint => Checkpoint.into_bound_py_any(py),
+        Order::Checkpoint(backlog) => {
+            let is_pressing = backlog.is_heavy || !client.refers_to_all(&backlog.handles);
+            Checkpoint { is_pressing, is_leaving: backlog.is_leaving }.into_bound_py_any(py)
+        }
         Order::Turns { pieces, skipped } => {
             let pieces = pieces.iter().map(|piece| PyBytes::new(py, piece).unbind()).collect();
             let skipped = skipped.into_iter().map(|step| id_bytes(py, step.result(0)).unbind()).collect();
@@ -182,7 +185,12 @@ impl Restore {
 }
 
 #[pyclass(frozen, module = "upwell._native")]
-pub struct Checkpoint;
+pub struct Checkpoint {
+    #[pyo3(get)]
+    is_pressing: bool,
+    #[pyo3(get)]
+    is_leaving: bool,
+}
 
 #[pyclass(frozen, get_all, module = "upwell._native")]
 pub struct PastTurns {

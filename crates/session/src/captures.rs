@@ -53,6 +53,9 @@ impl<I: RecordedInputs> Session<I> {
     /// For a new session, in a process whose image had the session `earlier`.
     pub fn take_over(&mut self, Identity { caller, last_number, last_position }: Identity, earlier: &Self) {
         (self.caller, self.requests.last_number, self.last_position) = (caller, last_number, last_position);
-        self.work.program_ahead = earlier.work.program_ahead;
+        (self.work.program_ahead, self.work.is_concurrent) = (earlier.work.program_ahead, earlier.work.is_concurrent);
+        if self.work.is_concurrent {
+            self.inputs.become_actor(true);
+        }
     }
 }

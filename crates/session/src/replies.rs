@@ -42,7 +42,7 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Restore { spec, gpus, has_fallback, .. } => {
                 self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus, has_fallback })
             }
-            Reply::Checkpoint => self.work.push(Order::Checkpoint),
+            Reply::Checkpoint(backlog) => self.work.push(Order::Checkpoint(backlog)),
             Reply::Checkpointed { is_kept: true } => self.capture = CaptureStage::Kept,
             Reply::Checkpointed { is_kept: false } => self.capture = CaptureStage::Dropped,
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),

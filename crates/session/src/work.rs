@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use upwell_protocol::session::{BUNDLE_LIFE, Branch, Run};
+use upwell_protocol::session::{BUNDLE_LIFE, Backlog, Branch, Run};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId, Time};
 
 use crate::{Context, Delivery};
@@ -19,7 +19,7 @@ pub enum Order {
         gpus: Vec<u32>,
         has_fallback: bool,
     },
-    Checkpoint,
+    Checkpoint(Backlog),
     Turns {
         pieces: Vec<Bytes>,
         skipped: Vec<TaskId>,
@@ -36,7 +36,7 @@ impl Order {
     pub fn spec(&self) -> Option<&Spec> {
         match self {
             Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } => Some(spec),
-            Order::Checkpoint | Order::Turns { .. } | Order::Farewell => None,
+            Order::Checkpoint(_) | Order::Turns { .. } | Order::Farewell => None,
         }
     }
 }
@@ -86,7 +86,7 @@ pub struct Work {
     /// For an actor's threads that act for none of its steps.
     background: Option<Step>,
     /// The actor's thread hands its calls to others, and comes back for more at once.
-    is_concurrent: bool,
+    pub(crate) is_concurrent: bool,
     /// The actor is never replayed, so its lease holds all that it makes and reads.
     keeps_no_history: bool,
     cancelled: BTreeSet<TaskId>,

@@ -34,11 +34,21 @@ if TYPE_CHECKING:
     from upwell._worker.overlap.background import Background
     from upwell._worker.overlap.calls import Overlap, Stage
 
+_HINTS = "__upwell_save__", "__upwell_stateless__"
+"""A class that has one of these has been written to be pickled."""
+_IMAGE_BYTES = 8 << 20
+"""About the least that one takes."""
+
 
 class HostedActor:
     settings: ActorSettings
     _instance: Any = None
     _why_no_pickle: Exception | None = None
+    _why_no_image: str | None = None
+    _is_held_to_pickles = False
+    marked_run: Run | None = None
+    """The last call that has asked for savepoints."""
+    is_replying = False
     _has_replayed = _has_unwatched_database = False
 
     def __init__(
@@ -66,7 +76,7 @@ class HostedActor:
         self._stage = stage
         self._past = past
         queues.uninstall()
-        self.inputs = CallInputs(self.cls.__name__, self.save)
+        self.inputs = CallInputs(self.cls.__name__, self.save_for_reply)
         self.marks = Marks(self._pickle)
         self._cleaning = threading.Lock()
 
@@ -166,9 +176,57 @@ class HostedActor:
         shared = types.SimpleNamespace(**{name: it for name, it in vars(self.cls).items() if not name.startswith("__")})
         return likenesses("self", self._instance, set()) | likenesses(self.cls.__name__, shared, set())
 
+    def uses_pickles(self) -> bool:
+        """An image is whole by construction. A pickle may not be, so it is for those who ask, or can have no image."""
+        if self._stage.snapshots.obstacle():
+            return True
+        if self.settings.checkpoint == "snapshot":
+            return False
+        is_asked = self.settings.checkpoint in ("pickle", "every_call") or any(hasattr(self.cls, it) for it in _HINTS)
+        return is_asked or self._is_held_to_pickles
+
+    def turn_to_pickles(self, why_no_image: str) -> None:
+        self._is_held_to_pickles, self._why_no_image = True, why_no_image
+        if self.settings.checkpoint == "snapshot":
+            self.warn_of_no_pickle(f"can have no snapshot either ({why_no_image})", "snapshot")
+
+    def look_for_shared_files(self) -> bool:
+        """Returns whether it turns to pickles for one. No image holds it, and a replay may write to it twice."""
+        made.has_news = False
+        if self.uses_pickles() or self.settings.checkpoint == "snapshot":
+            return False
+        with unrecorded():
+            if path := made.open_for_update():
+                self.turn_to_pickles(f"{path} is open for both reading and writing")
+        return path is not None
+
+    def is_due_at_birth(self, run: Run) -> bool:
+        """Whether its constructor's reply needs a checkpoint."""
+        self.look_for_shared_files()
+        if not self.uses_pickles():
+            self.inputs.note_size(_IMAGE_BYTES)
+            self.watch = None if self.overlap else self.checkpointer.watch(self._instance)
+        # A declared constructor can be run again, so a program that makes many actors waits for no copies.
+        return self.uses_pickles() and not run.deterministic
+
+    def save_for_reply(self) -> Outgoing | None:
+        """For a call that could not be replayed. An image has been kept by the time that this returns."""
+        run = thread.run
+        if self.uses_pickles() or self.settings.keeps_no_history:
+            return self.save()
+        if run is None or run.deterministic:
+            return None
+        if self.background is None:
+            self.is_replying = True
+            try:
+                if self._stage.snapshots.with_reply(run):
+                    return None
+            finally:
+                self.is_replying = False
+        return None if self.settings.checkpoint == "snapshot" else self.save()
+
     def save(self) -> Outgoing | None:
-        wants_images = self.settings.checkpoint == "snapshot" and not self._stage.why_no_snapshot()
-        if wants_images or self.settings.keeps_no_history:
+        if self.settings.keeps_no_history:
             self.inputs.is_saveable = False
             return None
         if self.overlap and not self.overlap.await_lull():
@@ -179,24 +237,31 @@ class HostedActor:
             is_excused = self.background and self.background.excuses(error)
             if self.inputs.is_saveable and not is_excused:
                 self._why_no_pickle = error.with_traceback(None)
-                obstacle = self._stage.why_no_snapshot()
+                obstacle = self._stage.snapshots.obstacle()
+                obstacle = obstacle or (self._why_no_image and f"can have no snapshot either ({self._why_no_image})")
                 # No snapshot goes with a reply, or records what native code reads.
                 if obstacle or self.settings.checkpoint == "every_call" or checkpoints.blames_native_code(error):
                     self.warn_of_no_pickle(obstacle)
-            self.inputs.is_saveable, self.watch = False, None
+            if self.uses_pickles() or self.background:  # Otherwise the next reply may have an image.
+                self.inputs.is_saveable, self.watch = False, None
             return None
-        if self.background:
-            self.background.start_afresh()
-        if self.overlap:
-            self.overlap.start_afresh()
+        self.start_afresh()
         self.inputs.note_checkpoint(checkpoint)
         self.inputs.is_saveable = True
         self._watch_replies()
         return checkpoint
 
+    def start_afresh(self) -> None:
+        """A checkpoint is being taken."""
+        if self.background:
+            self.background.start_afresh()
+        if self.overlap:
+            self.overlap.start_afresh()
+
     def warn_of_no_pickle(self, why_no_snapshot: str | None, topic: str = "checkpoint") -> None:
-        error = self._why_no_pickle or RuntimeError('it has checkpoint="snapshot"')
-        self._warn(topic, checkpoints.explain(error, why_no_snapshot))
+        if self._why_no_pickle or self.settings.checkpoint == "snapshot":
+            error = self._why_no_pickle or RuntimeError('it has checkpoint="snapshot"')
+            self._warn(topic, checkpoints.explain(error, why_no_snapshot))
 
     def _pickle(self, midway: Midway | None) -> Outgoing:
         if not hasattr(self.cls, "__upwell_restore__"):
@@ -210,7 +275,8 @@ class HostedActor:
         return saved
 
     def pass_mark(self, frame: types.FrameType) -> None:
-        if self._instance is not None and not self.settings.keeps_no_history:
+        self.marked_run = thread.run
+        if self._instance is not None and not self.settings.keeps_no_history and self.uses_pickles():
             self.marks.pass_by(frame, self._instance)
 
     def go_on(self, method: str) -> Any:
@@ -222,7 +288,7 @@ class HostedActor:
     def note_restored(self, past: list[Any]) -> None:
         """This process has come back from an image."""
         self.recovered = True
-        self._past.extend(past)
+        self.background.turns.come_back(past) if self.background else self._past.extend(past)
 
     def _watch_replies(self) -> None:
         self.watch = self.checkpointer.watch(self._instance)
@@ -241,6 +307,8 @@ class HostedActor:
         self._instance = checkpoints.revive(self.cls, state)
         if rest:
             self.get_background().restore(rest)
+        self.look_for_shared_files()
+        self.inputs.note_size(0 if self.uses_pickles() else _IMAGE_BYTES)
         self._watch_replies()
         for path in checkpoints.overwritten:
             self._warn("maps", checkpoints.explain_overwritten_map(path))

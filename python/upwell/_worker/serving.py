@@ -28,7 +28,7 @@ from upwell._recording import told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, randomness
 from upwell._worker.actors import HostedActor
-from upwell._worker.inputs import maps
+from upwell._worker.inputs import made, maps
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -63,11 +63,8 @@ class Worker:
             from upwell._drill import probe
 
             self._orders = probe.Probe(self._session, drill)
-        self._snapshots = Snapshotter(self._session, is_wanted=not drill)
+        self.snapshots = Snapshotter(self._session, is_wanted=not drill)
         interruptions.listen(self._performer)
-
-    def why_no_snapshot(self) -> str | None:
-        return self._snapshots.obstacle()
 
     def serve(self) -> NoReturn:
         """Runs every task on the main thread. Anything that escapes an order ends the whole process."""
@@ -106,7 +103,7 @@ class Worker:
                 self._past_turns.append(order)
             elif type(order) is Checkpoint:
                 assert actor is not None
-                self._checkpoint(actor)
+                self._checkpoint(actor, order)
             else:
                 self._clean_up()
                 os._exit(0)
@@ -114,11 +111,12 @@ class Worker:
                 process.actor.background.end_order()
             del order  # It may be keeping shared memory on loan.
 
-    def _checkpoint(self, actor: HostedActor) -> None:
-        state = actor.save() if self._snapshots.is_time_to_try_pickle() else None
+    def _checkpoint(self, actor: HostedActor, order: Checkpoint) -> None:
+        actor.look_for_shared_files()
+        state = actor.save() if actor.uses_pickles() and self.snapshots.is_time_to_try_pickle() else None
         if state is not None:
-            self._snapshots.stand_down()
-        elif self._snapshots.between_calls():
+            self.snapshots.stand_down()
+        elif self.snapshots.between_calls(order):
             return  # This process has been restored, and it was another that had the order.
         self._session.checkpoint(state)
 
@@ -208,19 +206,20 @@ class Worker:
                 actor.background.end_call()
             if actor.is_exiting:
                 raise ActorExit
-            # A declared constructor can be run again, so a program that makes many actors waits for no copies.
-            is_unrepeatable = kind == "constructor" and not run.deterministic
-            is_due = is_unrepeatable or actor.settings.checkpoint == "every_call"
+            is_due = (
+                actor.is_due_at_birth(run) if kind == "constructor" else made.has_news and actor.look_for_shared_files()
+            )
+            is_due = is_due or actor.settings.checkpoint == "every_call"
             if actor.watch is not None and not is_due:
                 is_due = actor.watch.is_due()
             if _is_worth_a_look():
                 checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
             if is_due and not run.finished:
-                checkpoint = actor.save()
+                checkpoint = actor.save_for_reply()
         else:
             randomness.end_task()
-            if self._snapshots.is_in_use:
-                self._snapshots.end_task(run)
+            if self.snapshots.is_in_use:
+                self.snapshots.end_task(run)
             told.clear()
         if self._output.unfinished:
             self._output.finish_lines()
@@ -251,7 +250,7 @@ class Worker:
                 raise _errors.exception_of(checkpoint)
             if restoring.is_image(checkpoint):
                 self._origin.close()
-                restoring.restore(self._session, self._snapshots.capturer, order, checkpoint, self._past_turns)
+                restoring.restore(self._session, self.snapshots.capturer, order, checkpoint, self._past_turns)
             code = checkpoints.code_of(checkpoint)
             (payload,) = self._session.get([code], None)
             actor = self._become_actor(order, code, payload)
@@ -262,7 +261,7 @@ class Worker:
         if actor.midway is None:
             return self._performer.report_restored()
         del checkpoint
-        run = self._snapshots.capturer.await_resumed(actor.midway.step, actor.midway.cursor)
+        run = self.snapshots.capturer.await_resumed(actor.midway.step, actor.midway.cursor)
         if run is None:
             restoring.give_way(self._session)
         self._run(run)

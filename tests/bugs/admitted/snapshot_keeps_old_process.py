@@ -1,4 +1,4 @@
-# Bug L7: open.
+# Bug L7: fixed.
 """An actor that has no pickle keeps `psutil.Process()` to watch its own memory. Restored from a snapshot, that names
 the dead process, so every later call raises NoSuchProcess. It should go on."""
 

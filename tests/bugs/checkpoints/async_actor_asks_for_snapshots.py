@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """An async actor has `checkpoint="snapshot"`, because a pickle would miss the CSV dialect that it registers. It is
 pickled all the same, with no warning, and fails after a recovery. It should still parse."""
 

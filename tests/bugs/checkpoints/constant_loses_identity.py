@@ -1,4 +1,4 @@
-# Bug K5: open.
+# Bug K5: fixed.
 """An actor keeps one of its script's constants, and tests it by `is`. A checkpoint copies the string, so the test is
 false after a recovery. It should stay true. The state is plain data."""
 

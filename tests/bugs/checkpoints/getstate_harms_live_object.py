@@ -1,4 +1,4 @@
-# Bug K7: open.
+# Bug K7: fixed.
 """An actor keeps a library's table, whose `__getstate__` drops its unsaved edits before a trip. The user never
 pickles it, but a checkpoint runs that hook on the live object. No fault is needed. The edits should stay. The
 control is plain Python."""

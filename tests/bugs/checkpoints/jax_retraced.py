@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """A jitted function has baked in an attribute that changed later. A recovered actor traces it again with the newer
 value. The same call should give the same answer as before."""
 

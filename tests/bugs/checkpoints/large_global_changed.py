@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """An actor runs plug-ins by name, and one counts into a 2 MB array of its module. No checkpoint holds that array, so
 the counts are 0 after a recovery. They should be kept."""
 

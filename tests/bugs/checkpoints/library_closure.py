@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """An installed library numbers its orders from a counter in a closure. After a recovery it begins at 1 again. No
 number should be given twice."""
 

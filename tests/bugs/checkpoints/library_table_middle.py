@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """An installed library keeps a table of 200 rates in a global, and the actor changes one in the middle. After a
 recovery the old rate is back. The change should stay."""
 

@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """An installed library starts a thread that serves a queue, which the actor holds. A checkpoint keeps the queue and
 drops the thread, so the recovered actor waits for ever. It should answer."""
 

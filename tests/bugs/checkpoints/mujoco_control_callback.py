@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """A simulator drives its motor from `mujoco.set_mjcb_control`. After a recovery there is no callback, so the motor
 keeps its last command. It should follow the new target."""
 

@@ -1,4 +1,4 @@
-# Bug K5: open.
+# Bug K5: fixed.
 """An actor counts values in a dict, with `np.nan` for the missing ones. A checkpoint copies that float, so the
 recovered actor cannot find the key, and counts from 0. It should go on. The state is plain data."""
 

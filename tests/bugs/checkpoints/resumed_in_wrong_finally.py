@@ -1,4 +1,4 @@
-# Bug K6: open.
+# Bug K6: fixed.
 """A thread waits in a `finally` on its way to a `break`. The compiler has made a copy of that line for each way out,
 and the recovered thread is put in another, so it goes round its loop again. It should stop at the end marker."""
 

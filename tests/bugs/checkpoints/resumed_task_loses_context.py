@@ -1,4 +1,4 @@
-# Bug K6: open.
+# Bug K6: fixed.
 """A background task sets a `ContextVar` for its tenant, and then serves a queue. The recovered task has an empty
 context, and bills the default tenant. It should bill its own."""
 

@@ -1,4 +1,4 @@
-# Bug K6: open.
+# Bug K6: fixed.
 """A task awaits `self.round.wait()`, and `self.round` is then replaced. A recovered task evaluates its line again,
 and so waits for the new round's event. It should wake when its own is set."""
 

@@ -1,4 +1,4 @@
-# Bug K6: open.
+# Bug K6: fixed.
 """A method calls `self.stage()`, which first points `self.stage` at the next stage and then loops with
 `savepoint()`. Recovery evaluates the calling line again, and so leaves the first stage half done. Both should run in
 full."""

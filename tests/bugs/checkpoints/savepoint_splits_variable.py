@@ -1,4 +1,4 @@
-# Bug K6: open.
+# Bug K6: fixed.
 """A method with `savepoint()` has an inner function that adds to one of its parameters. After a recovery the two no
 longer share that variable, and the method returns the total as it was at the savepoint. It should return the whole
 sum."""

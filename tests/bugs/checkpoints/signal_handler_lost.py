@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """A constructor installs a SIGALRM handler to limit each search. The recovered actor has none, so the alarm kills
 its worker. The search should time out as before."""
 

@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """A threaded actor sets mpmath's precision once. After a recovery it computes with 15 digits. It should keep its 30."""
 
 from harness import *

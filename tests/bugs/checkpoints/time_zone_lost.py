@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """A constructor sets `TZ` and calls `time.tzset()`. The recovered actor has the variable, but files events under
 UTC's days. It should keep its zone. Only the standard library is used."""
 

@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """A trainer clips its gradients in a global optimizer hook. After a recovery the hook is gone, and the weights
 differ. It should go on clipping."""
 

@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """A layer is frozen by a gradient hook, and thawed later by `handle.remove()`. After a recovery the handle removes
 nothing, so the layer never learns. It should."""
 

@@ -1,4 +1,4 @@
-# Bug K7: open.
+# Bug K7: fixed.
 """A library's objects are interned under a lock, which its own thread mostly holds. The checkpoint's trial forks
 with that lock held, and the actor stands still for a minute. No fault is needed. It should answer at once. The
 control keeps no such object."""

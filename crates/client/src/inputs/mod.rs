@@ -39,6 +39,8 @@ pub struct Inputs {
     is_concurrent: bool,
     /// Its steps take turns with other threads or coroutines.
     pub has_strands: bool,
+    /// The last savepoint was taken because its step cannot be replayed.
+    pub is_capture_unrepeatable: bool,
     /// The replay of one of its steps has differed, and it has gone on regardless.
     has_diverged: bool,
 }
@@ -99,7 +101,9 @@ impl RecordedInputs for Inputs {
 
     fn take_ahead_of(&mut self, within: Option<TaskId>, branch: impl Fn() -> Branch, op: &Op) -> Vec<(TaskId, Bytes)> {
         // The history behind a savepoint may yet be replayed.
-        if self.steps.is_empty() || !(op.is_output() || matches!(op, Op::BeginCheckpoint)) {
+        if self.steps.is_empty()
+            || !(op.is_output() || (matches!(op, Op::BeginCheckpoint) && !self.is_capture_unrepeatable))
+        {
             return Vec::new();
         }
         match (op, within) {

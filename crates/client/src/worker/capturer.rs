@@ -49,6 +49,15 @@ struct Handover {
     lent: Vec<BlobId>,
 }
 
+impl Session {
+    pub fn refers_to_all(&self, objects: &[ObjectId]) -> bool {
+        objects.is_empty() || {
+            let held: Set<_> = self.lease.all_refs().iter().map(Ref::id).collect();
+            objects.iter().all(|id| held.contains(id))
+        }
+    }
+}
+
 impl Capturer<'_> {
     /// `listener` is called under the session's lock.
     pub fn on_long_step(self, listener: impl Fn() + Send + 'static) -> Result<(), Error> {
@@ -72,10 +81,12 @@ impl Capturer<'_> {
     }
 
     /// The state has just been captured: in the middle of the thread's step, or else between an actor's calls.
-    pub fn begin(self, is_in_step: bool) -> Result<(), Error> {
+    /// A step that `is_unrepeatable` would differ from its inputs if it were run again, so they are not logged yet.
+    pub fn begin(self, is_in_step: bool, is_unrepeatable: bool) -> Result<(), Error> {
         let step = self.0.author.contexts.get().step.filter(|_| is_in_step);
         let mut state = self.0.author.exchange.open()?;
         state.inherit_holds();
+        state.session.inputs.is_capture_unrepeatable = is_unrepeatable;
         state.speak().begin_capture(step);
         Ok(())
     }
@@ -95,8 +106,10 @@ impl Capturer<'_> {
         let (author, mut blobs) = (&self.0.author, Vec::new());
         let mut stage = |payload| author.stage(host, payload, Digest::default, &mut blobs);
         let base = base.map(|(id, payload)| stage(payload).map(|value| (id, value))).transpose()?;
-        let capture = state.map(stage).transpose()?.map(|state| Capture { state, base });
-        author.exchange.open()?.speak().end_capture(capture, blobs);
+        let (captured, mut state) = (state.map(stage).transpose()?, author.exchange.open()?);
+        let is_unrepeatable = state.session.inputs.is_capture_unrepeatable;
+        let capture = captured.map(|state| Capture { state, base, is_unrepeatable });
+        state.speak().end_capture(capture, blobs);
         Ok(())
     }
 

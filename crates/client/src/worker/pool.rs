@@ -27,7 +27,7 @@ impl Pool {
         if !order.is_task() {
             self.vigil.handle_order(order);
         }
-        if matches!(order, Order::Checkpoint) {
+        if matches!(order, Order::Checkpoint(_)) {
             self.checkpoint_began = Some(Instant::now());
         }
     }

@@ -95,7 +95,7 @@ impl Process {
                 self.caller.spend(cx.shape.costs.handling_us(self.state.size_bytes), cx);
                 self.caller.session.tell(None, Op::Restored);
             }
-            Order::Checkpoint => {
+            Order::Checkpoint(_) => {
                 let (began, state) = (self.caller.clock, self.checkpoint(cx));
                 let (took_us, blobs) = ((self.caller.clock - began).as_micros() as u32, self.caller.take_blobs());
                 self.caller.session.checkpoint(state, blobs, took_us, true);

@@ -66,7 +66,7 @@ impl Captures {
         let refs = memories.flat_map(|memory| memory.refs()).chain(self.base).collect();
         let state = caller.pack(&saved, refs, cx.rng.percent(50), cx);
         let blobs = caller.take_blobs();
-        caller.session.end_capture(Some(Capture { state, base }), blobs);
+        caller.session.end_capture(Some(Capture { state, base, is_unrepeatable: false }), blobs);
     }
 
     fn renew_base(&mut self, caller: &mut Caller, cx: &Context) -> (TaskId, Value) {

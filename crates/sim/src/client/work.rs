@@ -86,7 +86,7 @@ impl Work {
                 (self.actor, self.midway) = (actor, midway);
                 self.caller.session.tell(None, Op::Restored);
             }
-            Order::Checkpoint => {
+            Order::Checkpoint(_) => {
                 let state = if self.steps.is_empty() { self.checkpoint(cx) } else { None };
                 if state.is_none() && self.steps.is_empty() && Captures::wants_one(&self.caller, cx) {
                     let saved = Saved { actor: self.actor.clone(), midway: None, is_capture: true };

@@ -5,14 +5,16 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use upwell_protocol::session::Backlog;
 use upwell_protocol::{Conditions, Kind, ObjectId, Set, TaskId, Value, codec};
 
 use super::delivery::Delivery;
-use super::job::{Front, Job, Step};
+use super::job::{Front, Job, Step, StepId};
 use super::{Effect, Tables};
 
 /// What it takes to hold an object, whatever its size.
 const HOLD_BYTES: u64 = 256;
+const STEP_BYTES: u64 = 400;
 /// For an object of another shard's, whose size nobody here has needed to know.
 const UNKNOWN_BYTES: u64 = 1 << 20;
 
@@ -50,6 +52,11 @@ impl Job {
         self.annex.as_ref()?.fallback.as_deref()
     }
 
+    fn states(&self) -> impl Iterator<Item = &Value> {
+        let savepoint = self.savepoint().map(|(_, savepoint)| &savepoint.state);
+        self.actor.iter().flat_map(|actor| &actor.checkpoint).chain(savepoint)
+    }
+
     pub fn has_fallback(&self) -> bool {
         self.fallback().is_some()
     }
@@ -73,26 +80,51 @@ impl Tables {
     /// Whether the job's fallback keeps no more than this alive, and no actor, beyond what its checkpoints do anyway.
     pub fn is_fallback_within(&self, id: TaskId, limit_bytes: u64) -> bool {
         let Some((job, fallback)) = self.job(id).and_then(|job| Some((job, job.fallback()?))) else { return true };
-        let savepoint = job.savepoint().map(|(_, savepoint)| &savepoint.state);
-        let states = job.actor.iter().flat_map(|actor| &actor.checkpoint).chain(savepoint);
-        let mut seen: Set<_> = states.clone().flat_map(Value::holds).collect();
-        let older =
-            fallback.checkpoint.iter().filter(|old| old.blob().is_none_or(|it| !seen.contains(&it.id.object())));
-        let mut bytes = fallback.cuts.iter().map(|cut| cut.len() as u64).chain(older.map(size_of)).sum::<u64>();
-        bytes += HOLD_BYTES * fallback.holds.len() as u64;
-        let mut unvisited = if bytes <= limit_bytes { fallback.holds.clone() } else { Vec::new() };
-        while let Some(held) = unvisited.pop().filter(|_| bytes <= limit_bytes) {
-            match self.objects.value(held) {
-                _ if !seen.insert(held) => {}
-                _ if held.is_actor() => return false,
+        let current = job.actor.as_ref().and_then(|actor| actor.checkpoint.as_ref()?.blob()).map(|blob| blob.id);
+        let older = fallback.checkpoint.iter().filter(|old| old.blob().is_none_or(|blob| Some(blob.id) != current));
+        let own_bytes = fallback.cuts.iter().map(|cut| cut.len() as u64).chain(older.map(size_of)).sum();
+        let room_bytes = limit_bytes.checked_sub(own_bytes);
+        let handles = room_bytes.and_then(|room| self.weigh(job, fallback.holds.iter().copied(), room));
+        handles.is_some_and(|handles| handles.is_empty())
+    }
+
+    /// What a checkpoint before step `end` would free. It is heavy if that is more than this.
+    pub fn backlog(&self, id: TaskId, end: u64, limit_bytes: u64) -> Backlog {
+        let weigh = |job: &Job| {
+            let finished = (job.indices().start..end).chain([StepId::background(id).index]);
+            let steps = finished.filter_map(|index| job.step(index));
+            let turns = job.background().into_iter().flat_map(|it| &it.turns).map(|piece| piece.len() as u64);
+            let own = steps.clone().map(|step| STEP_BYTES + (step.spec.args.len() + step.inputs.len()) as u64);
+            let room_bytes = own.chain(turns).try_fold(limit_bytes, u64::checked_sub)?;
+            let mut handles = self.weigh(job, steps.flat_map(Step::holds), room_bytes)?;
+            handles.extend(job.states().flat_map(Value::holds).filter(|held| held.is_actor()));
+            Some(handles)
+        };
+        let handles = self.job(id).and_then(weigh);
+        let others = handles.iter().flatten().copied().filter(|held| *held != id.actor().object());
+        Backlog { is_heavy: handles.is_none(), is_leaving: false, handles: others.collect() }
+    }
+
+    /// The actors that these holds keep alive and the job's checkpoints do not, unless the values outgrow the room.
+    fn weigh(&self, job: &Job, holds: impl Iterator<Item = ObjectId>, mut room_bytes: u64) -> Option<Vec<ObjectId>> {
+        let mut seen: Set<_> = job.states().flat_map(Value::holds).collect();
+        let (mut holds, mut inner, mut handles) = (holds, Vec::new(), Vec::new());
+        while let Some(held) = inner.pop().or_else(|| holds.next()) {
+            let size_bytes = match self.objects.value(held) {
+                _ if !seen.insert(held) => 0,
                 Some((value, _)) => {
-                    bytes += size_of(value) + HOLD_BYTES * value.refs.len() as u64;
-                    unvisited.extend(&value.refs);
+                    inner.extend(&value.refs);
+                    size_of(value)
                 }
-                None => bytes += if self.objects.is_unasked(held) { UNKNOWN_BYTES } else { 0 },
-            }
+                None if self.objects.is_unasked(held) => UNKNOWN_BYTES,
+                None => {
+                    handles.extend(held.is_actor().then_some(held));
+                    0
+                }
+            };
+            room_bytes = room_bytes.checked_sub(HOLD_BYTES + size_bytes)?;
         }
-        bytes <= limit_bytes
+        Some(handles)
     }
 }
 

@@ -31,6 +31,9 @@ class CallInputs:
         _, pieces, buffers, _ = checkpoint
         self._state_bytes = sum(memoryview(part).nbytes for part in (*pieces, *buffers))
 
+    def note_size(self, least_bytes: int) -> None:
+        self._state_bytes = max(self._state_bytes, least_bytes)
+
     def end_call(self, run: Run, is_saved_anyway: bool) -> Outgoing | None:
         """Call it if `Recorder.is_worth_a_look()`."""
         sockets.end_call()

@@ -30,6 +30,11 @@ def install() -> None:
     _translate_bound_host()
 
 
+def note_former_pid(pid: int) -> None:
+    """Of the process that this one is an image of. A library may have kept it."""
+    told.setdefault(("getpid", pid), pid)
+
+
 def present_pid(pid: Any) -> Any:
     return _real_pid() if told and type(pid) is int and ("getpid", pid) in told else pid
 

@@ -7,7 +7,9 @@ And after a checkpoint nothing would make them again, so they are synced ahead o
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import os
+import stat
 from typing import Any
 
 from upwell._process import process, thread
@@ -20,9 +22,13 @@ _latest: dict[str, dict[str, bytes | None]] = {}
 """By folder, each with the task that made it."""
 _unsynced: dict[bytes | None, set[str]] = {}
 """By task, of which only the latest matters."""
+has_news = False
+"""A file has been opened for writing."""
 
 
 def note(path: Any) -> None:
+    global has_news
+    has_news = True
     with contextlib.suppress(OSError, TypeError, KeyError):  # Another thread may be here too.
         path = os.path.abspath(os.fsdecode(path))
         if "/.cache/" not in path and "/__pycache__" not in path:
@@ -46,6 +52,17 @@ def by_this_job() -> list[str]:
 
 def _open_paths() -> set[str]:
     return {os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in os.listdir("/proc/self/fd")}
+
+
+def open_for_update() -> str | None:
+    """A file that is open for both reading and writing, as those of SQLite and of writable maps are."""
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if descriptor > 2 and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDWR:
+                status = os.fstat(descriptor)
+                if stat.S_ISREG(status.st_mode) and status.st_nlink:
+                    return os.readlink(f"/proc/self/fd/{descriptor}")
+    return None
 
 
 def unsynced() -> set[str]:

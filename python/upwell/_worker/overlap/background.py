@@ -6,6 +6,7 @@ import functools
 import time
 from typing import TYPE_CHECKING, Any
 
+from upwell import _futures
 from upwell._worker.checkpoints.pickling import first_reducers
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.overlap.resting import Rest, reduce_threads
@@ -55,6 +56,17 @@ class Background:
                 time.sleep(_RETRY_S)
         return self._rest_of(instance)
 
+    def park(self) -> bool:
+        """The same for an image, which can hold a strand at any line. Returns whether they all stand still."""
+        for _ in range(_TRIES):
+            if self.turns.freeze():
+                time.sleep(_RETRY_S)  # The last to have had a turn is on its way to its wait.
+                if self.turns.are_all_waiting() and not _futures.are_any_awaited():
+                    return True
+            self.turns.thaw()
+            time.sleep(_RETRY_S)
+        return False
+
     def _rest_of(self, instance: Any) -> Rest:
         rest = Rest.of(self.turns, instance)
         self._has_frames = any(strand.frames for strand in rest.strands)
@@ -69,8 +81,9 @@ class Background:
         if is_slow or self.turns.script.recorded_bytes > _SLOW_REPLAY_BYTES:
             self.turns.warn(
                 "rest",
-                f"has long had no checkpoint ({error}), so recovering it would be slow. A background loop allows one "
-                "while it waits in a plain sleep(), get(), put() or wait(), outside any `for` or `with`.",
+                f"has long had no checkpoint ({error}), so recovering it would be slow. It can have one while no call "
+                "is running and its threads wait for the time, a lock or a queue. For a pickle they must do so outside "
+                "any `for` or `with`.",
             )
         return True
 

@@ -20,17 +20,19 @@ if TYPE_CHECKING:
     from upwell._native import Run, Session
     from upwell._worker.overlap.turns import Turns
     from upwell._worker.performance import Outcome
+    from upwell._worker.snapshots.snapshotter import Snapshotter
 
 # How long an actor that ends itself gives its other calls to finish.
 _EXIT_GRACE_S = 10.0
 
 
 class Stage(Protocol):
-    """The worker, as its actor's other threads need it."""
+    """The worker, as its actor and that one's other threads need it."""
 
+    @property
+    def snapshots(self) -> Snapshotter: ...
     def finish_call(self, outcome: Outcome) -> None: ...
     def die_of(self, error: BaseException) -> None: ...
-    def why_no_snapshot(self) -> str | None: ...
 
 
 class Call:

@@ -69,11 +69,12 @@ class Script:
         self.is_abandoned = False
         self.has_gaps = False
         """Calls that took turns have failed since, and are left out."""
-        self._load(list(_entries(past)), {step for order in past for step in order.skipped})
+        self.load(past)
 
-    def _load(self, recorded: list[Entry], skipped: set[bytes]) -> None:
+    def load(self, past: list[PastTurns]) -> None:
+        skipped = {step for order in past for step in order.skipped}
         entries: list[Entry] = []
-        for entry in recorded:
+        for entry in _entries(past):
             if entry.kind == _RESTART:
                 del entries[entry.detail :]
                 self.has_gaps = True

@@ -41,6 +41,8 @@ class Strand:
     """Set while it is being restored from a checkpoint, and called when it has come back to its wait."""
     is_finished = False
     """It is a step that an earlier run has finished."""
+    is_stale = False
+    """It has come back in an image, and still acts for the background of the process that is gone."""
     blocked_at = 0.0
     tape: Tape | None = None
     """Has its inputs, unless it is a step, which has a tape of its own."""

@@ -92,7 +92,7 @@ class Turns:
         if self.script.has_gaps or len(self.script.parts) > 1:
             self.performer.report_unsure()
         blocking.intercept(self)
-        _thread.start_new_thread(self._monitor, ())
+        self.monitor = _thread.start_new_thread(self._monitor, ())
 
     def begin_step(self, run: Run, *, is_pooled: bool = False) -> None:
         """Makes the calling thread the strand of this step, and waits for its first turn."""
@@ -105,6 +105,9 @@ class Turns:
     def take(self, strand: Strand, kind: int, detail: Any = None) -> Any:
         """Waits for a turn. Returns `detail`, or what stood for that in the run which is being replayed."""
         detail = self._await_turn(strand, kind, detail)
+        if strand.is_stale:
+            strand.is_stale = False
+            self.performer.act_for(self.background)
         if strand.part.tapes:
             strand.change_tape()
         return detail
@@ -181,6 +184,31 @@ class Turns:
                     return not self.script.turns
             time.sleep(_POOLED_SLICE_S)
         return False
+
+    def are_all_waiting(self) -> bool:
+        """For a lock, the time, mail or a turn, and so none for the node."""
+        with self.mutex:
+            strands = list(self.strands.values())
+            return all(it.is_ready or it in self._queue or (it.loop and it.loop.mailbox.is_idle) for it in strands)
+
+    def come_back(self, past: list[PastTurns]) -> None:
+        """In a process that has been restored from an image, which was taken with the turns frozen."""
+        with self.mutex:
+            self.background = self.performer.begin_background(self._driver)
+            parts = self.script.parts
+            parts.clear()
+            parts.update((name, strand.part) for name, strand in self.strands.items())
+            self.script.load(past)
+            if self.script.has_gaps or sum(bool(part.turns or part.readings) for part in parts.values()) > 1:
+                self.performer.report_unsure()
+            for name, strand in self.strands.items():
+                del parts[name]
+                strand.is_stale = True
+                strand.wake()
+                if strand.loop:
+                    strand.loop._write_to_self()
+            if self._alarm.locked():
+                unlock_for_real(self._alarm)
 
     def thaw(self) -> None:
         if self._is_frozen or self.is_restoring:

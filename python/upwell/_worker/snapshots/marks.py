@@ -87,7 +87,7 @@ class Marks:
             name = f"{type(instance).__name__}.{thread.label}"
             warning = f"upwell.savepoint() does nothing in {name}, since {error}. A snapshot is tried instead."
             return session.warn_once(run.driver, f"savepoint:{name}", warning)
-        capturer.begin(is_in_step=True)
+        capturer.begin(is_in_step=True, is_unrepeatable=False)
         capturer.end(state, None)
         size_bytes = sum(memoryview(part).nbytes for part in (*state[1], *state[2]))
         cost_s = time.monotonic() - now_s + size_bytes * COPY_COST_S_PER_BYTE

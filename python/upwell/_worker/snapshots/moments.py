@@ -9,10 +9,11 @@ from __future__ import annotations
 import os
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from types import FrameType
 from typing import Any
 
+from upwell import _futures
 from upwell._worker.overlap.origins import users_frames
 
 _OURS = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
@@ -28,7 +29,8 @@ _ENTRIES = {
     )
 }
 """The functions that call a step's own code."""
-_THREAD_STARTERS = _OURS + "_worker/inputs/branches.py", _OURS + "_worker/overlap/spawning.py"
+_WRAPPERS = tuple(f"{_OURS}_worker/{it}.py" for it in ("inputs/branches", "overlap/spawning", "overlap/blocking"))
+"""They only start a thread, or pass its waits on."""
 _MAX_EVENTS = 2000
 """Looking slows the code down, so it is given up after so many calls and returns, until next time."""
 
@@ -64,14 +66,14 @@ def at_next(frame: FrameType | None, act: Callable[[], object]) -> None:
         sys.setprofile(look)
 
 
-def busy_thread() -> str | None:
+def busy_thread(parked: Collection[int]) -> str | None:
     """The name of another thread that could not be carried. A library's, or an idle one of a pool, can."""
     tops = sys._current_frames()
     del tops[threading.get_ident()]  # Or else this frame would hold itself, and its callers' variables, in a cycle.
     for ident, top in tops.items():
         frame: FrameType | None = top
-        while frame and (not _is_engines(frame) or frame.f_code.co_filename in _THREAD_STARTERS):
+        while frame and (not _is_engines(frame) or frame.f_code.co_filename in _WRAPPERS):
             frame = frame.f_back
-        if frame or users_frames(top):
+        if ident not in parked and not (frame and _futures.is_resolvers_rest(frame)) and (frame or users_frames(top)):
             return next((each.name for each in threading.enumerate() if each.ident == ident), str(ident))
     return None

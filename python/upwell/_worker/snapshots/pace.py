@@ -56,11 +56,12 @@ class Pace:
         """A replay would now begin here."""
         self._cpu_s, self._at_s, self._queued_before_s = time.process_time(), time.monotonic(), None
 
-    def is_due(self, first_after_s: float, *, has_history: bool) -> bool:
+    def is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool = False) -> bool:
         waited_s = time.monotonic() - self._at_s
         if (chosen_s := chosen_interval_s()) is not None:
             return waited_s >= chosen_s
-        work_s = max(time.process_time() - self._cpu_s, waited_s / _IDLE_DISCOUNT if has_history else 0)
+        idle_s = waited_s if is_pressing else waited_s / _IDLE_DISCOUNT if has_history else 0
+        work_s = max(time.process_time() - self._cpu_s, idle_s)
         if self._interval_s is not None:
             return work_s >= self._interval_s
         # On a crowded machine a replay would queue for a core as well.

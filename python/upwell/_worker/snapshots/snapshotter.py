@@ -1,4 +1,4 @@
-"""Takes images of this process: between the calls of an actor that cannot be pickled, and in the middle of a long step.
+"""Takes images of this process: between an actor's calls, with a reply, and in the middle of a long step.
 
 A capture returns twice: at once in this process, and again in each that is restored from the image.
 """
@@ -19,19 +19,23 @@ from upwell._native import Capturer, Performer, Recorder, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import made
+from upwell._worker.inputs import locations, made
+from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, signals
 from upwell._worker.snapshots.machines import Needs
 from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
 from upwell._worker.snapshots.writing import Declined, Header, Writing
 
 if TYPE_CHECKING:
-    from upwell._native import Holdings, ImageWriter, Resumed, Run, Session
+    from upwell._native import Checkpoint, Holdings, ImageWriter, Resumed, Run, Session
 
 _FIRST_BETWEEN_CALLS_S = 2.0
 _FIRST_IN_A_STEP_S = 10.0
 """A step that has worked for less is simply run again."""
 _PICKLE_GAP_S = 10.0
+_WRITER_TICK_S = 0.001
+_FAILURES_BEFORE_PICKLES = 3
+"""Until then a replay is short enough, and is exact where a pickle may not be."""
 _QUIET_TASK_S = 60.0
 """Nobody is told that a younger task can have no savepoint."""
 _QUIET_MISHAPS = 4
@@ -71,8 +75,6 @@ class Snapshotter:
             return _TURNED_OFF
         if process.gpu_ids:
             return "no snapshot holds the memory of a GPU"
-        if actor and actor.background:
-            return "no snapshot holds threads or calls that take turns"
         return None
 
     def end_task(self, run: Run) -> None:
@@ -94,17 +96,44 @@ class Snapshotter:
         return False
 
     @unrecorded()
-    def between_calls(self) -> bool:
+    def between_calls(self, order: Checkpoint) -> bool:
         """For an actor that has been asked for a checkpoint, and has no pickle. True in a restored process."""
         assert process.actor is not None
         if process.actor.settings.keeps_no_history or self.obstacle():
             return False
         is_news, self.is_in_use, self._has_no_pickle = not self._has_no_pickle, True, True
         first_after_s = 0 if process.actor.settings.checkpoint == "snapshot" else _FIRST_BETWEEN_CALLS_S
-        if self._is_due(first_after_s, has_history=True):
-            return self._take(None)
-        # It may be long until one is worth its cost, but its owner should hear now if there can be none.
+        is_last_chance = order.is_leaving and not self._is_busy()
+        if is_last_chance or self._is_due(first_after_s, has_history=True, is_pressing=order.is_pressing):
+            return self._has_lull() and self._take(None)
+        # It may be long until one is worth its cost, but if it has no pickle either its owner should hear so now.
+        is_news &= process.actor.uses_pickles() and not process.actor.background
         return is_news and not self._is_busy() and self._take(None, is_rehearsal=True)
+
+    def _has_lull(self) -> bool:
+        """If so, no turn begins until the order is over."""
+        actor = process.actor
+        if actor is None or actor.background is None:
+            return True
+        if (not actor.overlap or actor.overlap.await_lull()) and actor.background.park():
+            return True
+        actor.background.excuses(NotAtRestError("its threads or calls are always busy"))
+        return False
+
+    def with_reply(self, run: Run) -> bool:
+        """Takes a savepoint after a call's last line. Returns whether that has been kept."""
+        with unrecorded(), signals.deferred():
+            self._await_writer()
+            self.is_in_use = self._has_no_pickle = True
+            failures = self._pace.failures
+            if self._take(run):
+                return True
+            self._await_writer()
+            return self._pace.failures <= failures
+
+    def _await_writer(self) -> None:
+        while self._is_busy():
+            time.sleep(_WRITER_TICK_S)
 
     def _consider_step(self) -> None:
         """Is called between two of the main thread's bytecodes, now and then, while any undeclared step is long."""
@@ -119,8 +148,10 @@ class Snapshotter:
                 self._pace, self._made = Pace(), self.capturer.made
                 self._pace.restart()
         is_chosen = actor is not None and actor.settings.checkpoint == "snapshot"
+        is_marked = actor is not None and actor.marked_run is run
+        first_after_s = 0 if is_chosen else _FIRST_BETWEEN_CALLS_S if is_marked else _FIRST_IN_A_STEP_S
         with signals.deferred(), unrecorded():
-            is_due = self._is_due(0 if is_chosen else _FIRST_IN_A_STEP_S, has_history=self.capturer.made != self._made)
+            is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
         if is_due:
             moments.at_next(sys._getframe().f_back, lambda: self._interrupt(run))
 
@@ -132,11 +163,11 @@ class Snapshotter:
     def _is_busy(self) -> bool:
         return self._busy_thread in sys._current_frames() or self.capturer.is_under_way()
 
-    def _is_due(self, first_after_s: float, *, has_history: bool) -> bool:
+    def _is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool) -> bool:
         if self._is_busy():
             return False
         with _unseen_reads(), contextlib.suppress(OSError):
-            return self._pace.is_due(first_after_s, has_history=has_history)
+            return self._pace.is_due(first_after_s, has_history=has_history, is_pressing=is_pressing)
         return False
 
     def _take(self, run: Run | None, *, is_rehearsal: bool = False) -> bool:
@@ -159,8 +190,12 @@ class Snapshotter:
     def _capture(self, subject: str, run: Run | None, cursor: bytes, is_rehearsal: bool) -> bool:
         if obstacle := self.obstacle():
             raise Declined(obstacle)
+        if (actor := process.actor) and actor.background:
+            if run is not None:
+                raise Declined("no snapshot holds threads that take turns in the middle of a call")
+            actor.start_afresh()
         clocks = Recorder.save_timeline(), (time.process_time_ns(), time.thread_time_ns())
-        timers = signals.save_timers()
+        timers, pid = signals.save_timers(), os.getpid()
         left = [descriptor for hook in process.snapshot_hooks for descriptor in hook.before_snapshot()]
         outcome = None
         try:
@@ -172,6 +207,7 @@ class Snapshotter:
                     hook.after_snapshot(is_restored=False)
         if isinstance(outcome, _native.Resumed):
             self._writing = Writing(self._session, self.capturer)
+            locations.note_former_pid(pid)
             restoring.come_back(self._session, self.capturer, outcome, clocks, (run, cursor) if run else None)
             self._streams = _standard_streams()
             signals.restore_timers(timers)
@@ -180,7 +216,7 @@ class Snapshotter:
             del outcome  # That ends the writer.
             return False
         else:
-            self.capturer.begin(is_in_step=run is not None)
+            self.capturer.begin(is_in_step=run is not None, is_unrepeatable=bool(actor and actor.is_replying))
             resources = process.actor.resources if process.actor else run.resources if run else {}
             work = self._writing, *outcome, _header(subject), Needs(resources, made.by_this_job()), made.unsynced(), run
             self._busy_thread = _thread.start_new_thread(self._write, work)
@@ -189,7 +225,8 @@ class Snapshotter:
         return isinstance(outcome, _native.Resumed)
 
     def _check_threads(self) -> None:
-        if name := moments.busy_thread():
+        turns = process.actor.background.turns if process.actor and process.actor.background else None
+        if name := moments.busy_thread([turns.monitor, *(it.ident for it in turns.strands.values())] if turns else ()):
             raise Declined(f"no snapshot holds its thread {name}")
 
     def _fork_image(self, left: list[int]) -> tuple[ImageWriter, int, Holdings] | Resumed:
@@ -244,7 +281,12 @@ class Snapshotter:
 
     def _decline(self, subject: str, run: Run | None, reason: Exception) -> None:
         self._pace.note_failure()
+        actor = process.actor
         is_mishap = getattr(reason, "is_passing", not isinstance(reason, Declined))
+        if actor and not actor.uses_pickles() and (run is None or run is actor.marked_run or actor.is_replying):
+            if self._pace.failures >= _FAILURES_BEFORE_PICKLES or (run is not None and not is_mishap):
+                actor.turn_to_pickles(str(reason))
+            return
         if is_mishap and self._pace.failures < _QUIET_MISHAPS:
             return
         is_young = self._step is None or time.monotonic() - self._step[1] < _QUIET_TASK_S

@@ -19,7 +19,7 @@ TAG = 73
 COPY_COST_S_PER_BYTE = 2e-9
 NOT_KEPT = "the node has not kept the last ones, as happens when disks are nearly full"
 
-_OUTCOME_TICK_S = 0.02
+_OUTCOME_TICK_S = 0.005
 _REBASE_RATIO = 0.5
 """A new base is begun once the changes come to this much of the old."""
 

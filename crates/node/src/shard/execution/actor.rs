@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use upwell_protocol::session::{Reply, Warning};
+use upwell_protocol::session::{Backlog, Reply, Warning};
 use upwell_protocol::{BlobId, Body, Duration, Failure, Purpose, SessionId, TaskId, Time, Value, earliest};
 use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
@@ -22,6 +22,11 @@ const WORK_IN_FLIGHT: Duration = Duration::from_millis(250);
 /// The worker always has its next step.
 const MIN_STEPS_IN_FLIGHT: usize = 2;
 const TURN_PIECES_PER_ORDER: usize = 16;
+/// A history that took this long to make, or that keeps this much, is worth an image even of an actor that mostly waits.
+const HEAVY_TIME: Duration = Duration::from_secs(2);
+const HEAVY_BYTES: u64 = 8 << 20;
+/// A worker puts an image off until it can afford one. So it is asked this often more, even if it is called no more.
+const MAX_REMINDERS: u8 = 40;
 
 pub(crate) struct Host {
     pub job: TaskId,
@@ -39,6 +44,9 @@ pub(crate) struct Host {
     pub stalled: bool,
     read_ahead: ReadAhead,
     checkpoint: Checkpoint,
+    /// Its worker has answered the last order with an image, which is still being written or copied.
+    is_imaging: bool,
+    reminders: u8,
     /// The steps before this were covered by the last checkpoint, or by the last attempt at one.
     covered: u64,
     /// No checkpoint is taken until the steps before this have been sent, since it would cut the record of their turns.
@@ -110,6 +118,8 @@ impl Host {
             stalled: false,
             read_ahead: ReadAhead::default(),
             checkpoint: Checkpoint::None,
+            is_imaging: false,
+            reminders: 0,
             covered: 0,
             scripted: 0,
             has_new_turns: false,
@@ -249,6 +259,7 @@ impl Host {
             Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone(), has_fallback },
         );
         (self.covered, self.is_restoring) = (first, true);
+        self.schedule.may_take_image = self.is_from_capture;
         self.schedule.note_checkpoint(cx.now, cost);
         self.vitals.note_restore(cx, ledger.tables().job(self.job)?);
         Some(first)
@@ -266,7 +277,7 @@ impl Host {
             self.vitals.note_checkpoint(now);
             self.covered = self.covered.max(step.index + 1);
             self.schedule.note_checkpoint(now, cost_of(checkpoint, Duration::ZERO));
-            self.has_new_turns = false;
+            (self.has_new_turns, self.schedule.may_take_image) = (false, false);
         }
     }
 
@@ -276,9 +287,9 @@ impl Host {
             self.next.filter(|next| *next >= self.scripted && !self.is_being_replaced())?.saturating_sub(self.covered);
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
         // A background loop would otherwise keep a leaving actor here for ever.
-        let is_stale = uncovered > 0 || (self.has_new_turns && !self.is_leaving);
-        (is_stale && !is_futile && !self.keeps_no_history && matches!(self.checkpoint, Checkpoint::None))
-            .then_some(uncovered)
+        let is_stale = uncovered > 0 || ((self.has_new_turns || self.reminders > 0) && !self.is_leaving);
+        let is_free = matches!(self.checkpoint, Checkpoint::None) && !self.is_imaging;
+        (is_stale && !is_futile && !self.keeps_no_history && is_free).then_some(uncovered)
     }
 
     /// Asks for a turn to take a checkpoint, if one is due. Returns when to ask again.
@@ -335,12 +346,24 @@ impl Host {
         is_idle && matches!(self.checkpoint, Checkpoint::None) && self.steps_to_cover().is_none()
     }
 
-    pub fn order_checkpoint_if_granted(&mut self, cx: &mut Context) {
+    pub fn order_checkpoint_if_granted(&mut self, cx: &mut Context, ledger: &Ledger) {
         if let Some(index) = self.next
             && matches!(self.checkpoint, Checkpoint::Granted)
         {
             self.checkpoint = Checkpoint::Ordered { index };
-            cx.reply(self.session, Reply::Checkpoint);
+            let mut backlog = Backlog::default();
+            if self.schedule.may_take_image {
+                backlog = ledger.tables().backlog(self.job, index, HEAVY_BYTES);
+                let works_unasked = self.has_new_turns && index == self.covered;
+                backlog.is_heavy |= works_unasked || self.vitals.uncovered() >= HEAVY_TIME;
+                backlog.is_leaving = self.is_leaving;
+            }
+            self.reminders = match backlog.is_heavy || !backlog.handles.is_empty() {
+                true if index > self.covered => MAX_REMINDERS,
+                true => self.reminders.saturating_sub(1),
+                false => 0,
+            };
+            cx.reply(self.session, Reply::Checkpoint(backlog));
         }
     }
 
@@ -354,7 +377,7 @@ impl Host {
         &mut self,
         now: Time,
         pacer: &mut Pacer,
-        state: Option<Value>,
+        (state, has_draft): (Option<Value>, bool),
         background: Extent,
         took: Duration,
     ) {
@@ -364,15 +387,33 @@ impl Host {
         if self.interrupted.is_none() {
             self.covered = self.covered.max(index);
         }
+        (self.schedule.may_take_image, self.is_imaging) = (state.is_none(), state.is_none() && has_draft);
         if state.is_some() {
             self.schedule.takes_images = false;
             self.vitals.note_checkpoint(now);
+        }
+        if state.is_some() || self.is_imaging {
+            self.reminders = 0;
             pacer.handle_copying(now, self.job);
         } else {
             pacer.withdraw(self.job);
         }
         self.schedule.note_checkpoint(now, cost_of(state.as_ref(), took));
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, background, state });
+    }
+
+    /// The time that its image took to write says nothing of the link.
+    pub fn handle_image_written(&self, now: Time, pacer: &mut Pacer) {
+        if self.is_imaging {
+            pacer.handle_copying(now, self.job);
+        }
+    }
+
+    /// Its worker has no image under way, so the turn that it had for one is over.
+    pub fn end_image(&mut self, now: Time, pacer: &mut Pacer) {
+        if std::mem::take(&mut self.is_imaging) {
+            pacer.handle_copied(now, self.job);
+        }
     }
 
     /// The log of an actor that cannot be saved is never cut, so a call that was given the actor's own handle would

@@ -2,7 +2,7 @@
 
 use upwell_protocol::session::Reply;
 use upwell_protocol::{Body, Placement, Purpose, SessionId, TaskId};
-use upwell_store::tables::{Job, Prefix, Record, StepId};
+use upwell_store::tables::{Prefix, Record, StepId};
 
 use super::bundle;
 use super::checkpoints::{Point, fallbacks};
@@ -20,13 +20,14 @@ pub(crate) fn begin(cx: &Context, ledger: &Ledger, executor: &mut Executor, work
         Some(_) => amid_step(ledger, executor, worker, task),
         None => executor.host_on(worker).and_then(|host| host.between_steps()).map(|step| (step, None)),
     };
-    // An actor's threads have a history of their own, which only a pickle cuts.
-    let is_plain = |job: &Job| {
-        let spec = job.spec();
-        !spec.keeps_no_history() && !spec.is_concurrent() && job.background().is_none()
-    };
-    let point = point.filter(|(step, _)| ledger.tables().job(step.job).is_some_and(is_plain));
-    executor.drafts.begin(worker, point.map(|(step, covered)| Point { step, covered, at: cx.now }));
+    let point = point.and_then(|(step, covered)| {
+        let job = ledger.tables().job(step.job).filter(|job| !job.spec().keeps_no_history())?;
+        // An actor's threads have a history of their own, which is cut only between its calls.
+        let has_threads = job.spec().is_concurrent() || job.background().is_some();
+        let background = job.background_extent();
+        (covered.is_none() || !has_threads).then_some(Point { step, covered, background, at: cx.now })
+    });
+    executor.drafts.begin(worker, point);
 }
 
 /// Declared code is left out, since what it has been shown may rest on its whole lineage.
@@ -54,9 +55,10 @@ pub(crate) fn advance(
 ) {
     let is_leaving = executor.host_on(worker).is_some_and(|host| host.is_leaving);
     let purpose = if is_leaving { Purpose::Awaited } else { Purpose::Checkpoint };
-    let Some(Point { step, covered, at }) = executor.drafts.advance(cx, ledger, keeper, worker, purpose) else {
-        return;
-    };
+    let point = executor.drafts.advance(cx, ledger, keeper, worker, purpose);
+    let actor = executor.actor_on(worker).filter(|_| !executor.drafts.is_under_way(worker));
+    executor.alarms.extend(actor.map(|actor| (cx.now, actor)));
+    let Some(Point { step, covered, at, .. }) = point else { return };
     fallbacks::trim(cx, ledger, step.job, executor.hosts.len() + executor.drafts.count());
     let task = ledger.tables().step(step).map(|step| step.spec.id);
     if let Some(attempt) = executor.attempt(worker, task).filter(|_| covered.is_some()) {

@@ -279,11 +279,6 @@ fn cure(job: &Job, step: &Step, is_unsure: bool) -> &'static str {
     match step.progress {
         _ if step.spec.deterministic => "So its deterministic=True is false.",
         _ if is_unsure => CURE_FOR_TURNS,
-        // Its constructor's end was its first chance to have one.
-        Progress::Finished(_) if job.actor.as_ref().is_some_and(|actor| actor.checkpoint.is_none()) => {
-            "It depends on something that cannot be replayed, and has never been checkpointed. Give the class \
-             __upwell_save__ and __upwell_restore__ methods, or on_divergence=\"warn\" to go on regardless."
-        }
         Progress::Finished(_) if !job.spec().is_concurrent() => {
             "It depends on something that cannot be replayed. If you were warned that it cannot be checkpointed, cure \
              that. Otherwise give the class checkpoint=\"every_call\", so that no finished call is run again, or \

@@ -312,6 +312,9 @@ impl Executor {
         host.schedule.set_crowding(self.checkpoints.crowding);
         host.is_leaving = host.is_suspending || (self.is_draining && !is_pinned(ledger, actor));
         host.record_checkpoint(cx, ledger, keeper, &mut self.checkpoints);
+        if !self.drafts.is_under_way(host.session) {
+            host.end_image(cx.now, &mut self.checkpoints);
+        }
         host.warn_if_far_behind(cx, ledger);
         let session = host.session;
         while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
@@ -336,7 +339,7 @@ impl Executor {
             self.lateness.note_queued_call(cx.now, StepId { job: actor, index: last });
         }
         self.alarms.extend(host.request_checkpoint(cx.now, &mut self.checkpoints).map(|at| (at, actor)));
-        host.order_checkpoint_if_granted(cx);
+        host.order_checkpoint_if_granted(cx, ledger);
     }
 
     pub fn handle_checkpoint(
@@ -351,8 +354,20 @@ impl Executor {
         if let Some((actor, host)) = self.actor_on(session).and_then(|actor| Some((actor, self.hosts.get_mut(&actor)?)))
         {
             let background = ledger.tables().job(actor).map(Job::background_extent).unwrap_or_default();
-            host.handle_checkpoint(cx.now, &mut self.checkpoints, state, background, took);
+            host.handle_checkpoint(
+                cx.now,
+                &mut self.checkpoints,
+                (state, self.drafts.is_under_way(session)),
+                background,
+                took,
+            );
             self.pump(cx, ledger, keeper, actor);
+        }
+    }
+
+    pub fn handle_image_written(&mut self, now: Time, worker: SessionId) {
+        if let Some(host) = self.actor_on(worker).and_then(|actor| self.hosts.get(&actor)) {
+            host.handle_image_written(now, &mut self.checkpoints);
         }
     }
 
@@ -365,8 +380,8 @@ impl Executor {
 
     /// Several checkpoints may have been let in for the same room, and each would wait for the others for ever.
     pub fn give_up_a_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
-        if self.drafts.give_up_one(cx, ledger, keeper) {
-            return;
+        if let Some(worker) = self.drafts.give_up_one(cx, ledger, keeper) {
+            return self.alarms.extend(self.actor_on(worker).map(|actor| (cx.now, actor)));
         }
         let copying = self.hosts.iter_mut().filter(|(_, host)| host.is_copying_checkpoint());
         let Some((&actor, host)) = copying.min_by_key(|(actor, _)| **actor) else { return };

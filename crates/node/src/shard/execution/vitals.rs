@@ -1,7 +1,7 @@
 //! What watchers are told of an actor's time in one worker.
 
-use upwell_protocol::Time;
 use upwell_protocol::watch::{self, Subject, What};
+use upwell_protocol::{Duration, Time};
 use upwell_store::tables::{Job, Progress};
 
 use crate::context::Context;
@@ -65,6 +65,11 @@ impl Vitals {
             let what = What::Restored { replayed: steps, took_us: (cx.now - since).as_micros() as u64 };
             cx.chronicle.note(cx.now, subject(job), what);
         }
+    }
+
+    /// How long the steps since the last checkpoint took.
+    pub fn uncovered(&self) -> Duration {
+        Duration::from_micros(self.uncovered_us)
     }
 
     pub fn left_to_replay(&self) -> u64 {

@@ -275,8 +275,14 @@ impl Desk<'_> {
                     host.disown(cx, self.ledger)
                 }
             }
-            Op::BeginCheckpoint => captures::begin(cx, self.ledger, self.executor, id.session, reader.task),
+            Op::BeginCheckpoint => {
+                let host = self.executor.host_on(id.session).filter(|_| reader.task.is_none());
+                if host.is_none_or(|host| background::handle_checkpoint(cx, self.ledger, host)) {
+                    captures::begin(cx, self.ledger, self.executor, id.session, reader.task)
+                }
+            }
             Op::EndCheckpoint(capture) => {
+                self.executor.handle_image_written(cx.now, id.session);
                 self.executor.drafts.end(cx, self.ledger, self.keeper, (id.session, lease), capture.map(|it| *it));
                 captures::advance(cx, self.ledger, self.keeper, self.executor, id.session)
             }

@@ -27,6 +27,7 @@ pub(crate) struct Point {
     pub step: StepId,
     /// `None` if it was before the step began.
     pub covered: Option<Prefix>,
+    pub background: Extent,
     pub at: Time,
 }
 
@@ -106,22 +107,25 @@ impl Drafts {
             let (step, state) = (point.step, capture.state.clone());
             let record = match point.covered {
                 Some(covered) => Record::Savepoint { step, covered, state },
-                None => Record::Checkpoint { step, background: Extent::default(), state, is_image: true },
+                None => Record::Checkpoint { step, background: point.background, state, is_image: true },
             };
             ledger.commit(cx, record);
+            if capture.is_unrepeatable {
+                ledger.commit(cx, Record::DropFallback(step.job));
+            }
         }
         self.drop(ledger, keeper, worker);
         cx.reply(worker, Reply::Checkpointed { is_kept });
         is_kept.then_some(point)
     }
 
-    /// Gives up one that is being copied, to make room. Returns whether there was any.
-    pub fn give_up_one(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) -> bool {
+    /// Gives up one that is being copied, to make room. Returns its worker.
+    pub fn give_up_one(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) -> Option<SessionId> {
         let copying = self.0.iter().filter(|(_, draft)| draft.written.is_some());
-        let Some(worker) = copying.map(|(worker, _)| *worker).min() else { return false };
+        let worker = copying.map(|(worker, _)| *worker).min()?;
         self.drop(ledger, keeper, worker);
         cx.reply(worker, Reply::Checkpointed { is_kept: false });
-        true
+        Some(worker)
     }
 
     pub fn drop(&mut self, ledger: &mut Ledger, keeper: &mut Keeper, worker: SessionId) {

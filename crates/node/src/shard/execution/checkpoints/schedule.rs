@@ -74,6 +74,8 @@ pub(crate) struct Schedule {
     /// Actors that were made together must not all pause, and fill the disks, together.
     interval: Duration,
     pub takes_images: bool,
+    /// Its last checkpoint, if it has had any, was no pickle.
+    pub may_take_image: bool,
     uncovered: Effort,
     /// Of the last checkpoint, if there has been one in this worker.
     cost: Option<Cost>,
@@ -90,6 +92,7 @@ impl Schedule {
             since: now,
             interval: INTERVAL - SCATTER_STEP * scatter as u32,
             takes_images: false,
+            may_take_image: true,
             uncovered: Effort::default(),
             cost: None,
             last_pause: Duration::ZERO,
@@ -135,7 +138,7 @@ impl Schedule {
     }
 
     pub fn may_need_copying(&self) -> bool {
-        self.cost.is_none_or(|cost| cost.blob_bytes > 0)
+        self.may_take_image || self.cost.is_none_or(|cost| cost.blob_bytes > 0)
     }
 
     /// Each step may bring a distant checkpoint nearer, and an alarm for each such time would be one too many.
@@ -157,6 +160,8 @@ impl Schedule {
         let copying = Duration::from_nanos(blob_bytes * COPY_COST_NS_PER_BYTE);
         let max_steps = (MAX_STEPS_IN_SHARD / self.crowding.actors.max(1) as u64).clamp(MIN_STEPS, MAX_STEPS);
         let rest = match urgency {
+            // Images are large, and keep to their share of the link however long a replay would be.
+            Urgency::Overdue if self.may_take_image => return None,
             Urgency::Overdue if self.overdue_since.is_some() => (pause + copying) * OVERDUE_RATIO,
             Urgency::Overdue if steps >= max_steps => (pause + copying) * WORTHWHILE_RATIO,
             Urgency::Overdue => return None,
@@ -180,6 +185,7 @@ mod tests {
     fn after(work_ms: u64, holds_objects: bool, crowding: Crowding) -> Schedule {
         let mut schedule = Schedule::new(Time(0), 0);
         schedule.set_crowding(crowding);
+        schedule.may_take_image = false;
         schedule.note_checkpoint(Time(0), Cost { pause: Duration::ZERO, blob_bytes: 10 << 20 });
         let step = Effort { took: 10 * SECOND, work: Duration::from_millis(work_ms), holds_objects };
         schedule.note_step(Time(0) + 10 * SECOND, step);
@@ -202,6 +208,14 @@ mod tests {
         assert!(!is_overdue(Crowding::default()));
         assert!(is_overdue(Crowding { replays_per_core: 7.0, ..Crowding::default() }));
         assert!(is_overdue(Crowding { replays_go_first: false, ..Crowding::default() }));
+    }
+
+    #[test]
+    fn an_image_is_never_overdue() {
+        let mut schedule = after(10_000, false, Crowding::default());
+        assert!(is_due(&schedule, Urgency::Overdue));
+        schedule.may_take_image = true;
+        assert_eq!([Urgency::Overdue, Urgency::Wanted].map(|urgency| is_due(&schedule, urgency)), [false, true]);
     }
 
     #[test]

@@ -1,0 +1,25 @@
+# K4: a pickle was trusted with no proof that it holds the whole state
+
+**How it showed.** After one node's death an actor had silently lost a PyTorch hook, a MuJoCo callback, a signal handler, a library's counter or its thread.
+
+**Cause.** A pickle was refused only if something was seen to be missing, and some ninety packages were taken on trust.
+
+**Fix.** The checkpoint is an image of the process, and until there is one the actor is replayed from its constructor. A pickle is for an actor that asks, or that no image can hold
+(`HostedActor.uses_pickles`). Three things made that possible, beside [the fallback](K2-snapshot-fits-no-machine.md).
+
+- Actors with threads or coroutines have images. One is taken at a lull, with the turns frozen and every strand waiting. The restored process gives its living strands the turns that followed.
+- Images take turns in the node's `Pacer`, and are never overdue, so they keep to a fifth of the link.
+- The order to take a checkpoint says whether the history is heavy, or keeps another actor alive. A light history of an idle actor is simply kept.
+
+A call that cannot be replayed ends with a savepoint, and its reply waits until that is kept.
+
+**Tests.** The twelve programs for K4 in `tests/bugs/checkpoints`. The tests of resting threads and coroutines in `tests/recovery` run with each kind of checkpoint.
+
+**Cost.** The main job on four machines with links of 100 Mbit/s ends right, declared or not, with or without a death. But a death stalled a simulator for 11.9 s declared and 13.6 s
+undeclared, where with pickles it had been 5 to 6 s. Each figure is of one run, on a machine whose load was 70 to 200, so utilisation was not worth comparing. An image takes about 9 MB on each copy, where a pickle took
+kilobytes. The crowd of a hundred old actors, the hour's run and the full size were not measured again.
+
+An actor whose history has outgrown its fallback now needs a machine with the same processor features and libraries, Upwell's own among them. `Reply::Checkpoint` has a `Backlog`.
+
+**What is left.** An actor that [has pickles](../../docs/checkpoints.md) can still meet this: one with a GPU, a database or a writable map, one with a socket or a child process once it has worked for some
+twenty seconds, and one with threads for the call that could not be replayed. A drill still tries pickles.

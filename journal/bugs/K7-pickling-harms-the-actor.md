@@ -1,0 +1,13 @@
+# K7: pickling harmed the living actor
+
+**How it showed.** With no fault, a reader of a gzipped file lost rows, a library's `__getstate__` cleared its edits, a long chain killed the worker, and a trial's fork kept the actor waiting for a minute.
+
+**Cause.** A pickle runs the user's hooks on living objects, moved a file to learn its position, and recursed as deep as the user's limit allowed.
+
+**Fix.** [An image](K4-pickle-is-trusted.md) runs none of the user's code. Where pickles remain, text that is not read straight from a file is refused untouched, and the pickler keeps to its own limit of recursion.
+
+**Tests.** `gzip_rows_skipped.py`, `getstate_harms_live_object.py`, `deep_chain_overflows_stack.py`, `trial_fork_deadlocks.py`.
+
+**Cost.** As for K4.
+
+**What is left.** An actor that [has pickles](../../docs/checkpoints.md) can still meet this in the hooks that are run and in the trial's fork. And every actor's globals are measured by a pickle as it begins.

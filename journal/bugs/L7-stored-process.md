@@ -1,0 +1,13 @@
+# L7: a stored `psutil.Process()` raised after a restore
+
+**How it showed.** An actor kept one to watch its own memory. Restored from an image, it raised `NoSuchProcess` in every call.
+
+**Cause.** An image comes back under a new PID, and the library had kept the old one.
+
+**Fix.** The PID of the process that an image was taken of stands for the restored one, in `/proc` and in `os.kill` and its kin, as a recorded PID does.
+
+**Tests.** `snapshot_keeps_old_process.py`.
+
+**Cost.** None that was measured.
+
+**What is left.** C code that has kept the PID is not seen. And `psutil` compares the time at which the process began before it signals one, so `is_running()` may be false.
