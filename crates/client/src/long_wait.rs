@@ -1,43 +1,91 @@
-//! Waits for a very long list in parts. A node serves a request in one turn, and is taken for dead if that is long.
-//!
-//! No clock is read, so a replay that is given the same answers asks the same questions.
+//! Waits for a very long list, or gets it, in parts. A node serves a request in one turn, and is taken for dead if that is long.
 
-use std::time::Duration;
+use std::mem;
+use std::time::{Duration, Instant};
 
 pub const PART_OBJECTS: usize = 1 << 17;
 /// Between two looks at the whole list, its first part is waited for. This is how long, for each part that there is.
 const PATIENCE_PER_PART: Duration = Duration::from_millis(500);
 
+/// What is left of a timeout.
+pub struct Budget {
+    left: Option<Duration>,
+    /// A step reads no clock, so that a replay asks the same questions. It counts the waits that ran out instead.
+    counted_at: Option<Instant>,
+}
+
+impl Budget {
+    pub fn new(timeout: Option<Duration>, may_read_clock: bool) -> Self {
+        Budget { left: timeout, counted_at: may_read_clock.then(Instant::now) }
+    }
+
+    /// How long the next look at so many parts may wait, unless the time is up. `lapsed` is what the last one waited in vain.
+    fn patience(&mut self, parts: usize, lapsed: Duration) -> Option<Duration> {
+        let spent = self.counted_at.as_mut().map_or(lapsed, |at| mem::replace(at, Instant::now()).elapsed());
+        self.left = self.left.map(|left| left.saturating_sub(spent));
+        Some((PATIENCE_PER_PART * parts as u32).min(self.left.unwrap_or(Duration::MAX))).filter(|it| !it.is_zero())
+    }
+}
+
+/// `get` is an ordinary get: `None` if the time runs out, and if one value is an error, perhaps that one alone.
+pub fn get_in_parts<T, V, E>(
+    objects: &[T],
+    mut budget: Budget,
+    is_error: impl Fn(&V) -> bool,
+    mut get: impl FnMut(&[T], Duration) -> Result<Option<Vec<V>>, E>,
+) -> Result<Option<Vec<V>>, E> {
+    let mut parts: Vec<_> = objects.chunks(PART_OBJECTS).map(|part| (part, None)).collect();
+    let mut patience = Duration::ZERO;
+    loop {
+        let (mut lapsed, mut pending) = (Duration::ZERO, 0);
+        for (part, got) in parts.iter_mut().filter(|(_, got)| got.is_none()) {
+            let timeout = mem::take(&mut patience);
+            match get(part, timeout)? {
+                Some(mut values) => match values.iter().position(&is_error) {
+                    Some(error) => return Ok(Some(vec![values.swap_remove(error)])),
+                    None => *got = Some(values),
+                },
+                None => (lapsed, pending) = (lapsed + timeout, pending + 1),
+            }
+        }
+        if pending == 0 {
+            return Ok(Some(parts.into_iter().filter_map(|(_, got)| got).flatten().collect()));
+        }
+        let Some(next) = budget.patience(pending, lapsed) else { return Ok(None) };
+        patience = next;
+    }
+}
+
 /// `wait` is an ordinary wait, and returns indices into its part.
 pub fn wait_in_parts<T: Copy, E>(
     objects: &[T],
     count: usize,
-    mut time_left: Option<Duration>,
+    mut budget: Budget,
     mut wait: impl FnMut(&[T], usize, Option<Duration>) -> Result<Vec<u32>, E>,
 ) -> Result<Vec<u32>, E> {
-    let needs_all = count >= objects.len() && time_left.is_none();
+    let needs_all = count >= objects.len() && budget.left.is_none();
     let (mut is_ready, mut lacking) = (vec![false; objects.len()], count.min(objects.len()));
     let mut patience = Duration::ZERO;
     loop {
         let pending: Vec<_> = (0..objects.len()).filter(|index| !is_ready[*index]).collect();
+        let mut lapsed = Duration::ZERO;
         for part in pending.chunks(PART_OBJECTS) {
-            let (wanted, timeout) = (lacking.min(part.len()), std::mem::take(&mut patience));
+            let (wanted, timeout) = (lacking.min(part.len()), mem::take(&mut patience));
             if wanted == 0 {
                 break;
             }
             let asked: Vec<_> = part.iter().map(|index| objects[*index]).collect();
             let ready = wait(&asked, wanted, (!needs_all).then_some(timeout))?;
             if ready.len() < wanted {
-                time_left = time_left.map(|left| left - timeout);
+                lapsed += timeout;
             }
             lacking -= ready.len();
             ready.into_iter().for_each(|index| is_ready[part[index as usize]] = true);
         }
-        if lacking == 0 || time_left == Some(Duration::ZERO) {
+        let Some(next) = budget.patience(pending.len().div_ceil(PART_OBJECTS), lapsed).filter(|_| lacking > 0) else {
             return Ok((0..).zip(is_ready).filter_map(|(index, is_ready)| is_ready.then_some(index)).collect());
-        }
-        let parts = pending.len().div_ceil(PART_OBJECTS) as u32;
-        patience = (PATIENCE_PER_PART * parts).min(time_left.unwrap_or(Duration::MAX));
+        };
+        patience = next;
     }
 }
 
@@ -50,13 +98,35 @@ mod tests {
     /// Each object is the second at which it becomes ready. Also returns the second at which the wait ended.
     fn wait_for(objects: &[u64], count: usize, timeout_s: Option<u64>) -> (Vec<u32>, u64) {
         let mut now = Duration::ZERO;
-        let ready = wait_in_parts(objects, count, timeout_s.map(Duration::from_secs), |part, count, timeout| {
-            assert!(part.len() <= PART_OBJECTS);
-            let enough_at = Duration::from_secs(*part.to_vec().select_nth_unstable(count - 1).1);
-            now = enough_at.clamp(now, timeout.map_or(Duration::MAX, |timeout| now + timeout));
-            Ok::<_, ()>((0..).zip(part).filter(|(_, at)| **at <= now.as_secs()).map(|it| it.0).take(count).collect())
-        });
+        let ready = wait_in_parts(
+            objects,
+            count,
+            Budget::new(timeout_s.map(Duration::from_secs), false),
+            |part, count, timeout| {
+                assert!(part.len() <= PART_OBJECTS);
+                let enough_at = Duration::from_secs(*part.to_vec().select_nth_unstable(count - 1).1);
+                now = enough_at.clamp(now, timeout.map_or(Duration::MAX, |timeout| now + timeout));
+                Ok::<_, ()>(
+                    (0..).zip(part).filter(|(_, at)| **at <= now.as_secs()).map(|it| it.0).take(count).collect(),
+                )
+            },
+        );
         (ready.unwrap(), now.as_secs())
+    }
+
+    #[test]
+    fn a_get_ends_with_all_values_or_an_error_in_any_part_or_its_timeout() {
+        let (pending, error) = (1, 2);
+        let get = |objects: &[u8]| {
+            let get = |part: &[u8], _| Ok::<_, ()>((!part.contains(&pending)).then(|| part.to_vec()));
+            get_in_parts(objects, Budget::new(Some(Duration::from_secs(9)), false), |it| *it == error, get).unwrap()
+        };
+        let mut objects = vec![0; LENGTH];
+        assert_eq!(get(&objects).as_ref(), Some(&objects));
+        objects[0] = pending;
+        assert_eq!(get(&objects), None);
+        objects[LENGTH - 1] = error;
+        assert_eq!(get(&objects), Some(vec![error]));
     }
 
     #[test]

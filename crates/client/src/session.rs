@@ -22,7 +22,7 @@ use upwell_session::{
 };
 
 use crate::author::Author;
-use crate::long_wait::{PART_OBJECTS, wait_in_parts};
+use crate::long_wait::{Budget, PART_OBJECTS, get_in_parts, wait_in_parts};
 use crate::state::State;
 use crate::threads::alarm::Bell;
 use crate::threads::context::Contexts;
@@ -245,6 +245,10 @@ impl Session {
         objects: &[ObjectId],
         timeout: Option<Duration>,
     ) -> Result<Option<Vec<Delivery>>, Error> {
+        if objects.len() > PART_OBJECTS {
+            let get = |part: &[ObjectId], timeout| self.fetch(host, part, Some(timeout));
+            return get_in_parts(objects, self.budget(timeout), |it: &Delivery| it.is_error, get);
+        }
         let state = self.author.exchange.open()?;
         Ok(
             match self.author.exchange.drive(host, state, Get::new(self.author.contexts.get(), objects, timeout))?? {
@@ -253,6 +257,10 @@ impl Session {
                 Got::TimedOut => None,
             },
         )
+    }
+
+    fn budget(&self, timeout: Option<Duration>) -> Budget {
+        Budget::new(timeout, self.author.role != Role::Worker)
     }
 
     fn fetch_one(&self, host: &impl Host, object: ObjectId) -> Result<Delivery, Error> {
@@ -269,7 +277,7 @@ impl Session {
         timeout: Option<Duration>,
     ) -> Result<Vec<u32>, Error> {
         if objects.len() > PART_OBJECTS {
-            return wait_in_parts(objects, count, timeout, |part, count, timeout| {
+            return wait_in_parts(objects, count, self.budget(timeout), |part, count, timeout| {
                 self.wait(host, part, count, timeout)
             });
         }

@@ -14,10 +14,9 @@ use crate::{Answer, Context, Delivery, Operation, Progress, Question, ReadError,
 
 /// How long after its timeout a wait is given up without the node's answer.
 const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
-/// A long list is asked for in parts. One that takes longer than this may be waiting for an error in a later part...
+/// A long list is asked for in parts. One that takes longer than this may be waiting for an error in a later part,
+/// so the node is then told of them all.
 const PART_PATIENCE: Duration = Duration::from_secs(1);
-/// ...so the node is then told of the others too, so many at a time, since it looks at them in one turn.
-const OBJECTS_WATCHED: usize = 1 << 18;
 
 /// As [`Op::Wait`]. Its output is the indices of at most `count` objects that are ready, in ascending order.
 #[derive(Debug)]
@@ -196,8 +195,6 @@ struct Fetch {
     lacking: Vec<ObjectId>,
     /// The first of those.
     fetched: Vec<Delivery>,
-    /// How many of the others the node has been told of so far.
-    watched: usize,
     /// For the next, as many as fit in a reply.
     question: Option<Question>,
 }
@@ -206,7 +203,7 @@ impl Fetch {
     fn new(session: &mut Session<impl RecordedInputs>, context: Context, objects: &[ObjectId]) -> Self {
         let at_hand = at_hand(session, objects);
         let lacking = objects.iter().zip(&at_hand).filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
-        Fetch { context, at_hand, lacking, fetched: Vec::new(), watched: 0, question: None }
+        Fetch { context, at_hand, lacking, fetched: Vec::new(), question: None }
     }
 }
 
@@ -230,13 +227,7 @@ impl Operation for Fetch {
                 }
             };
             self.question = match answer {
-                Ok(None) => {
-                    let (others, count) = (rest[part.len()..].iter().chain(before), self.lacking.len() - part.len());
-                    let watched = others.cycle().skip(self.watched % count.max(1)).take(count.min(OBJECTS_WATCHED));
-                    self.watched += OBJECTS_WATCHED;
-                    let deadline = (count > OBJECTS_WATCHED).then(|| now + PART_PATIENCE);
-                    ask(session, part.iter().chain(watched).copied().collect(), deadline)
-                }
+                Ok(None) => ask(session, rest.iter().chain(before).copied().collect(), None),
                 Ok(Some(Answer::Values(mut values))) if values.len() >= part.len() => {
                     values.truncate(part.len());
                     if self.fetched.is_empty() {
