@@ -175,8 +175,11 @@ impl Reception<'_> {
             // Every value is tried, so that their copies are made side by side.
             let uncopied = values_of(request)
                 .filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value, Purpose::Awaited));
-            if uncopied.count() > 0 {
-                return;
+            let uncopied: Vec<_> = uncopied.filter_map(|value| value.blob()).map(|blob| blob.id.object()).collect();
+            if let Some(last) = uncopied.last() {
+                // The whole request is looked at each time that it is woken, and it may have thousands.
+                let others = uncopied.iter().filter(|blob| *blob != last);
+                return others.for_each(|blob| ledger.unpark(*blob, Waiter::Session(session)));
             }
             let request = caller.backlog.pop_front().expect("it was looked at");
             self.desk.serve(cx, session, caller.id, caller.driver, request, refusal);
