@@ -9,6 +9,9 @@ connection may queue. It was dropped and sent again for ever.
 that say nothing. So no record, of whatever kind, makes a long message or a long frame on disk. A step's results are also inline only
 up to 32 MB in all, since its node takes the request in one turn. The others become blobs, unless they have at most 128 bytes.
 
+**A first attempt** stopped there, and failed two runs of three on a busy machine. Each blob that was copied had its request look at all
+9,000 again, and a turn took 26 s. A request now copies 2,048 blobs at a time, and is woken only by the last of them.
+
 **Tests.** `cluster/many_small_results_stop_shard.py`; `a_long_record_goes_in_parts_and_counts_whole_or_not_at_all`. Every test of the
 store now asserts that messages are short.
 

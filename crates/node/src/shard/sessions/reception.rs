@@ -16,6 +16,9 @@ use crate::context::Context;
 use crate::shard::log::{Deferred, Mark, ProvisionalBlobs, Waiter, retention};
 use crate::shard::upkeep::price;
 
+/// Of one request. To begin copying them takes some tens of microseconds each, all in one turn.
+const BLOBS_COPIED_AT_ONCE: usize = 2048;
+
 pub(crate) struct Reception<'a> {
     pub callers: &'a mut Callers,
     pub quota_timer: &'a mut QuotaTimer,
@@ -172,10 +175,14 @@ impl Reception<'_> {
             {
                 return;
             }
-            // Every value is tried, so that their copies are made side by side.
+            // Many values are tried at once, so that their copies are made side by side.
             let uncopied = values_of(request)
                 .filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value, Purpose::Awaited));
-            let uncopied: Vec<_> = uncopied.filter_map(|value| value.blob()).map(|blob| blob.id.object()).collect();
+            let uncopied: Vec<_> = uncopied
+                .take(BLOBS_COPIED_AT_ONCE)
+                .filter_map(|value| value.blob())
+                .map(|blob| blob.id.object())
+                .collect();
             if let Some(last) = uncopied.last() {
                 // The whole request is looked at each time that it is woken, and it may have thousands.
                 let others = uncopied.iter().filter(|blob| *blob != last);
