@@ -7,14 +7,16 @@ connection may queue. It was dropped and sent again for ever.
 
 **Fix.** The log cuts a long batch into entries at any byte, and only the last advances the record count. Parts whose epoch ends before
 that say nothing. So no record, of whatever kind, makes a long message or a long frame on disk. A step's results are also inline only
-up to 32 MB in all, since its node takes the request in one turn. The others become blobs, unless they have at most 128 bytes.
+up to 32 MB in all, since its node takes the request in one turn. The others become blobs, unless they have at most 8 kB.
 
 **A first attempt** stopped there, and failed two runs of three on a busy machine. Each blob that was copied had its request look at all
-9,000 again, and a turn took 26 s. A request now copies 2,048 blobs at a time, and is woken only by the last of them.
+9,000 again, and a turn took 26 s. A request now copies 2,048 blobs at a time, and is woken only by the last of them. The floor was
+at first 128 bytes, but 100,000 results of 1 kB were then 68,000 blobs, and were not saved in 70 s.
 
 **Tests.** `cluster/many_small_results_stop_shard.py`; `a_long_record_goes_in_parts_and_counts_whole_or_not_at_all`. Every test of the
 store now asserts that messages are short.
 
 **Cost.** Results beyond 32 MB take a file each (not measured). The meaning of entries has changed.
 
-**Left.** A request is still one frame of at most 512 MB, which some tens of millions of refs inside one value would exceed.
+**Left.** A request is still one frame of at most 512 MB, and its node takes it in one turn. So one task cannot return
+several hundred megabytes in results of under 8 kB each, and many tens of thousands of larger ones hold its node up.

@@ -27,8 +27,8 @@ use crate::{Delivery, Error, Host, Order, Outgoing, Session};
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A step's results are one request and one record. Once this much of them is inline, the others become blobs...
 const INLINE_RESULTS_BYTES: usize = 32 << 20;
-/// ...but for those that take hardly more room than a blob's name would.
-const ALWAYS_INLINE_BYTES: usize = 128;
+/// ...but for small ones, which cost a node far more as blobs, each with a file, than in one long record.
+const ALWAYS_INLINE_BYTES: usize = 8 << 10;
 const SWEEP_DELAY: Duration = Duration::from_millis(250);
 
 /// The worker's side of a [`Session`].
