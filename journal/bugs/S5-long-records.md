@@ -10,7 +10,7 @@ that say nothing. So no record, of whatever kind, makes a long message or a long
 up to 32 MB in all, since its node takes the request in one turn. The others become blobs, unless they have at most 8 kB.
 
 **A first attempt** stopped there, and failed two runs of three on a busy machine. Each blob that was copied had its request look at all
-9,000 again, and a turn took 26 s. A request now copies 2,048 blobs at a time, and is woken only by the last of them. The floor was
+9,000 again, and a turn took 26 s. A request now copies 2,048 blobs at a time, and is woken only by the last few. The floor was
 at first 128 bytes, but 100,000 results of 1 kB were then 68,000 blobs, and were not saved in 70 s.
 
 **Tests.** `cluster/many_small_results_stop_shard.py`; `a_long_record_goes_in_parts_and_counts_whole_or_not_at_all`. Every test of the

@@ -18,6 +18,8 @@ use crate::shard::upkeep::price;
 
 /// Of one request. To begin copying them takes some tens of microseconds each, all in one turn.
 const BLOBS_COPIED_AT_ONCE: usize = 2048;
+/// Only the last few of those wake it.
+const BLOBS_AWAITED: usize = 8;
 
 pub(crate) struct Reception<'a> {
     pub callers: &'a mut Callers,
@@ -183,9 +185,9 @@ impl Reception<'_> {
                 .filter_map(|value| value.blob())
                 .map(|blob| blob.id.object())
                 .collect();
-            if let Some(last) = uncopied.last() {
+            if !uncopied.is_empty() {
                 // The whole request is looked at each time that it is woken, and it may have thousands.
-                let others = uncopied.iter().filter(|blob| *blob != last);
+                let others = uncopied.iter().rev().skip(BLOBS_AWAITED);
                 return others.for_each(|blob| ledger.unpark(*blob, Waiter::Session(session)));
             }
             let request = caller.backlog.pop_front().expect("it was looked at");
