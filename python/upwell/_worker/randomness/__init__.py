@@ -13,6 +13,7 @@ from collections.abc import Callable
 from typing import Any
 
 from upwell._native import Recorder
+from upwell._process import process
 from upwell._recording import site_of
 from upwell._worker import pytorch
 from upwell._worker.imports import when_imported
@@ -59,14 +60,15 @@ def seed_actor() -> None:
 
 def _draw_for_child() -> None:
     """From the record, so that a replay's child draws the same numbers."""
-    frame = sites.caller()
+    frame, _forking.is_by_worker = sites.caller(), process.is_worker
     _forking.seed = entropy.draw(sites.at(frame, "fork"), SEED_BYTES) if frame else entropy.real_urandom(SEED_BYTES)
 
 
 def _part_from_parent() -> None:
     """A child keeps a seed that user code chose, as it would anywhere. Python itself has reseeded `random`."""
     fresh = _forking.seed
-    Generator.has_a_state_for_each_branch = False  # A child has no branches, and could record no seed for one.
+    if _forking.is_by_worker:  # Otherwise this is a new worker, and its parent a template.
+        Generator.has_a_state_for_each_branch = False  # A child has no branches, and could record no seed for one.
     chosen = {name: generator.chosen_stream() for name, generator in _generators.items() if name != "random"}
     _start({name: chosen.get(name) or Stream(fresh, is_new=True) for name in _LIBRARIES})
 
