@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::{Branch, Reply};
-use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
+use upwell_protocol::{Digest, Lsn, SessionId, Set, TaskId, Time};
 use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId};
 
 use super::divergence::{Asks, Question};
@@ -53,6 +53,8 @@ pub(crate) struct Attempt {
     has_differed: bool,
     /// Threads have asked, in this attempt or an earlier one, so even declared code has no one order.
     has_threads: bool,
+    /// The stack of a call that was given another's reply, as has since come to light. The task must begin again.
+    pub misled_at: Option<u32>,
     matcher: Matcher,
 }
 
@@ -92,6 +94,7 @@ impl Attempt {
             logged_calls: step.map_or(0, |step| step.history.iter().filter(|event| event.is_call()).count()),
             has_differed: false,
             has_threads: step.is_some_and(|step| step.history.iter().any(|event| event.branch != Branch::MAIN)),
+            misled_at: None,
             matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
         }
     }
@@ -105,6 +108,18 @@ impl Attempt {
         self.has_threads |= branch != Branch::MAIN;
         let claim = if self.must_keep_order(step) { Matcher::claim_next } else { Matcher::claim };
         Some(claim(&mut self.matcher, &step.history, branch, question)?.answer.clone())
+    }
+
+    /// The same for a task that can be begun again, should a guess turn out wrong.
+    pub fn recall_warily(&mut self, step: &Step, Question { branch, digest, site, .. }: Question) -> Option<Answer> {
+        let Some(site) = site else { return self.recall(step, branch, digest) };
+        self.misled_at = self.matcher.refutes(digest, site);
+        let event = self.matcher.claim_at(&step.history, branch, digest, site).filter(|_| self.misled_at.is_none())?;
+        Some(event.answer.clone())
+    }
+
+    pub fn distrust(&mut self, stacks: Set<u32>) {
+        self.matcher.distrust(stacks);
     }
 
     /// The answer of the logged call that this one is taken for, though it has other values in it.

@@ -74,13 +74,17 @@ pub(crate) struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    /// `None` if the request has ended the job.
+    /// `None` if the request has ended the job, or shown that the attempt was misled.
     pub fn consult(&mut self, cx: &mut Context, ledger: &mut Ledger, question: Question) -> Option<Verdict> {
         let id = self.attempt.step;
         let (job, step) = ledger.tables().job(id.job).zip(ledger.tables().step(id))?;
         self.attempt.calls += usize::from(question.asks.is_call());
-        if let Some(answer) = self.attempt.recall(step, question.branch, question.digest) {
-            return Some(Verdict::Known(answer));
+        let answer = match job.actor.is_none() && !step.spec.deterministic {
+            true => self.attempt.recall_warily(step, question),
+            false => self.attempt.recall(step, question.branch, question.digest),
+        };
+        if answer.is_some() || self.attempt.misled_at.is_some() {
+            return answer.map(Verdict::Known);
         }
         if step.spec.deterministic {
             return Some(self.attempt.admit(step, question));

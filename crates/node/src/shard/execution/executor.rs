@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
-use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, TaskId, Time, Value, earliest};
+use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, Set, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTimes};
 use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Record, StepId};
 
@@ -46,6 +46,8 @@ pub(crate) struct Executor {
     /// The workers that are loading a task's savepoint.
     pub restoring: Map<SessionId, TaskId>,
     pub testimony: Testimony,
+    /// For each task, the stacks at which a re-run was given another call's reply.
+    misled: Map<TaskId, Set<u32>>,
     /// Actors whose workers keep dying get no other before this.
     backoffs: Map<TaskId, Time>,
     pub lateness: Lateness,
@@ -76,6 +78,7 @@ impl Executor {
             drafts: Drafts::default(),
             restoring: Map::default(),
             testimony: Testimony::default(),
+            misled: Map::default(),
             backoffs: Map::default(),
             lateness: Lateness::default(),
             followed: Map::default(),
@@ -275,12 +278,19 @@ impl Executor {
         *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
         let mut attempt = Attempt::new(ledger, StepId { job: id, index: 0 }, session, now);
         attempt.followers = followers;
+        self.misled.get(&id).into_iter().for_each(|stacks| attempt.distrust(stacks.clone()));
         if let Some(job) = ledger.tables().job(id) {
             attempt.depth = job.depth;
             self.most_moves = self.most_moves.max(job.moves);
         }
         self.attempts.insert(id, attempt);
         self.running.insert(session, id);
+    }
+
+    /// The task's next attempt is to guess nothing at this stack.
+    pub fn note_misled(&mut self, ledger: &Ledger, task: TaskId, stack: u32) {
+        self.misled.retain(|task, _| ledger.tables().job(*task).is_some());
+        self.misled.entry(task).or_default().insert(stack);
     }
 
     /// Queues the rest of a running task's bundle again, since the task has turned out not to be brief.

@@ -21,6 +21,8 @@ pub(crate) struct Interruptions {
     cancelled: BTreeMap<StepId, Option<(SessionId, u64)>>,
     /// Workers that go once their tasks have finished.
     retiring: BTreeSet<SessionId>,
+    /// Workers that go at once, and are not heard meanwhile.
+    silenced: BTreeSet<SessionId>,
     /// Workers whose actors have ended, and when they go if they have not by themselves.
     departing: BTreeMap<SessionId, Time>,
     /// When a cancelled task that is being allowed to repeat its result may have run for too long to have had one.
@@ -60,12 +62,21 @@ impl Interruptions {
         self.departing.insert(worker, cx.now + FAREWELL_TIMEOUT);
     }
 
+    pub fn silence(&mut self, worker: SessionId) {
+        self.silenced.insert(worker);
+    }
+
+    pub fn is_silenced(&self, worker: SessionId) -> bool {
+        self.silenced.contains(&worker)
+    }
+
     pub fn is_departing(&self, worker: SessionId) -> bool {
         self.departing.contains_key(&worker)
     }
 
     pub fn remove_worker(&mut self, worker: SessionId) {
         self.retiring.remove(&worker);
+        self.silenced.remove(&worker);
         self.departing.remove(&worker);
     }
 
@@ -116,7 +127,7 @@ impl Interruptions {
         });
         let retired = || self.retiring.iter().copied().find(|worker| !executor.is_busy(*worker));
         let overdue = || self.departing.iter().find(|(_, by)| **by <= cx.now).map(|(worker, _)| *worker);
-        doomed.or_else(retired).or_else(overdue)
+        doomed.or(self.silenced.first().copied()).or_else(retired).or_else(overdue)
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -16,6 +16,18 @@ pub(crate) struct Matcher {
     end: usize,
     /// Made when a request first comes out of order.
     index: Option<Box<Index>>,
+    /// The stacks whose guesses an earlier attempt has found wrong. They are given only what they asked themselves.
+    distrusted: Set<u32>,
+    /// By the question and the stack of each event that was given to a call which may not have been its own.
+    guesses: Map<(Digest, u32), Guess>,
+}
+
+#[derive(Clone, Copy)]
+struct Guess {
+    /// That of the call which was given the event.
+    stack: u32,
+    /// Another was made there before. Noise may hit on one of many logged values by chance, so it takes more to refute these.
+    is_later: bool,
 }
 
 /// The places of the events that are not matched yet.
@@ -32,13 +44,25 @@ struct Index {
     unordered: Set<u32>,
     /// Where the very same call has been made twice. Its subject is then a choice, such as an action, and names no row.
     repetitive: Set<u32>,
+    /// Where a call has been taken for one with other values.
+    guessed_at: Set<u32>,
     /// One branch has done what another did before.
     is_shuffled: bool,
 }
 
 impl Matcher {
     pub fn new(history: &[Event]) -> Self {
-        Matcher { next: 0, end: history.len(), index: None }
+        Matcher { end: history.len(), ..Matcher::default() }
+    }
+
+    pub fn distrust(&mut self, stacks: Set<u32>) {
+        self.distrusted = stacks;
+    }
+
+    /// If this is a logged call whose place another has taken, that one was new after all. Returns its stack.
+    pub fn refutes(&self, question: Digest, site: CallSite) -> Option<u32> {
+        let is_unordered = || self.index.as_ref().is_some_and(|index| index.unordered.contains(&site.stack));
+        Some(self.guesses.get(&(question, site.stack)).filter(|guess| !guess.is_later || is_unordered())?.stack)
     }
 
     pub fn is_done(&self) -> bool {
@@ -95,14 +119,41 @@ impl Matcher {
         Some(index.take(history, place))
     }
 
+    /// The same for a call that has a site. That an equal call from another stack is this one is a guess too.
+    pub fn claim_at<'a>(
+        &mut self,
+        history: &'a [Event],
+        branch: Branch,
+        question: Digest,
+        CallSite { stack, .. }: CallSite,
+    ) -> Option<&'a Event> {
+        if !self.distrusted.is_empty()
+            && let Some(places) = self.index(history).by_question.get(&(question.0, branch))
+        {
+            let own = places.iter().copied().find(|place| stack_of(&history[*place]) == Some(stack));
+            if own != places.front().copied() && (own.is_some() || self.distrusted.contains(&stack)) {
+                return Some(self.index(history).take(history, own?));
+            }
+        }
+        let event = self.claim(history, branch, question)?;
+        if let Some(other) = stack_of(event).filter(|other| *other != stack && event.branch == branch) {
+            self.guesses.insert((question, other), Guess { stack, is_later: false });
+        }
+        Some(event)
+    }
+
     /// The guess for a call that matches nothing: it is the oldest one from its site, with other values in it.
     pub fn claim_alike<'a>(&mut self, history: &'a [Event], branch: Branch, site: CallSite) -> Option<&'a Event> {
-        let index =
-            (!self.is_done()).then(|| self.index(history)).filter(|index| !index.unordered.contains(&site.stack))?;
+        let may_guess = !self.is_done() && !self.distrusted.contains(&site.stack);
+        let index = may_guess.then(|| self.index(history)).filter(|index| !index.unordered.contains(&site.stack))?;
         let same = index.by_site.range((branch, site, 0)..=(branch, site, usize::MAX)).next().map(|it| it.2);
         let place =
             same.or_else(|| index.oldest(branch, Some(site.stack)).filter(|_| index.repetitive.contains(&site.stack)))?;
-        Some(index.take(history, place))
+        let (event, is_later) = (index.take(history, place), !index.guessed_at.insert(site.stack));
+        if !index.repetitive.contains(&site.stack) && !index.common.contains(&event.question.0) {
+            self.guesses.insert((event.question, site.stack), Guess { stack: site.stack, is_later });
+        }
+        Some(event)
     }
 
     /// The branch's oldest request, whatever that was.
@@ -201,22 +252,62 @@ mod tests {
         CallSite { stack: site % 10, subject: (site / 10) as u16 }
     }
 
-    /// The place of the logged call that each of the re-run's is taken for.
+    /// The place of the logged call that each of the re-run's is taken for, once it has been begun as often as need be.
     fn matches<const N: usize>(logged: &[Call], rerun: [Call; N]) -> [Option<u32>; N] {
+        let mut distrusted = Set::default();
+        loop {
+            let (places, refuted) = attempt(logged, rerun, distrusted.clone());
+            let Some(stack) = refuted else { return places };
+            assert!(distrusted.insert(stack));
+        }
+    }
+
+    fn attempt<const N: usize>(
+        logged: &[Call],
+        rerun: [Call; N],
+        distrusted: Set<u32>,
+    ) -> ([Option<u32>; N], Option<u32>) {
         let event = |(place, &(branch, question, site)): (u32, &Call)| {
             let (question, site) = (Digest([question; 16]), Some(site_of(site)));
             Event { question, answer: Answer::Ready(vec![place]), act: Act::Call(0), branch, site }
         };
         let history: Vec<_> = (0..).zip(logged).map(event).collect();
-        let mut matcher = Matcher::new(&history);
-        rerun.map(|(branch, question, site)| {
-            let same = matcher.claim(&history, branch, Digest([question; 16]));
+        let (mut matcher, mut refuted) = (Matcher::new(&history), None);
+        matcher.distrust(distrusted);
+        let places = rerun.map(|(branch, question, site)| {
+            refuted = refuted.or(matcher.refutes(Digest([question; 16]), site_of(site)));
+            let same = matcher.claim_at(&history, branch, Digest([question; 16]), site_of(site));
             let Answer::Ready(place) = &same.or_else(|| matcher.claim_alike(&history, branch, site_of(site)))?.answer
             else {
                 unreachable!()
             };
             Some(place[0])
-        })
+        });
+        (places, refuted)
+    }
+
+    #[test]
+    fn a_guess_is_taken_back_when_the_logged_call_comes_after_all() {
+        let logged = [(MAIN, 1, 1), (MAIN, 2, 1), (MAIN, 3, 1)];
+        let in_order = [8, 9, 1, 2, 3].map(|question| (MAIN, question, 1));
+        assert_eq!(matches(&logged, in_order), [None, None, Some(0), Some(1), Some(2)]);
+        let logged = [1, 2, 3, 4].map(|question| (MAIN, question, 1));
+        let shuffled = [8, 9, 4, 2].map(|question| (MAIN, question, 1));
+        assert_eq!(matches(&logged, shuffled), [None, None, Some(3), Some(1)]);
+    }
+
+    #[test]
+    fn noise_that_hits_on_a_later_logged_value_takes_nothing_back() {
+        let logged = [(MAIN, 1, 1), (MAIN, 2, 1), (MAIN, 3, 1)];
+        assert_eq!(matches(&logged, [8, 9, 2].map(|question| (MAIN, question, 1))), [Some(0), Some(1), Some(2)]);
+    }
+
+    #[test]
+    fn an_equal_call_from_another_stack_is_the_logged_one_unless_that_comes_too() {
+        let (logged, elsewhere) = ([(MAIN, 1, 1); 2], (MAIN, 1, 2));
+        assert_eq!(matches(&logged, [elsewhere; 2]), [Some(0), Some(1)]);
+        assert_eq!(matches(&logged, [elsewhere, logged[0], logged[1]]), [None, Some(0), Some(1)]);
+        assert_eq!(matches(&[logged[0], elsewhere], [elsewhere, logged[0]]), [Some(1), Some(0)]);
     }
 
     #[test]

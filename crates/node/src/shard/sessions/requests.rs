@@ -64,6 +64,9 @@ impl Desk<'_> {
         request: Request,
         refusal: Option<Failure>,
     ) {
+        if self.interruptions.is_silenced(session) {
+            return;
+        }
         let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);
         let Request { number, within, confirm, op } = request;
         let (id, tables) = (ReadId { session, number }, self.ledger.tables());
@@ -108,7 +111,7 @@ impl Desk<'_> {
                 (op, _) => self.carry_out(cx, asker, lease, op),
             }
         }
-        if confirm {
+        if confirm && !self.interruptions.is_silenced(session) {
             self.ledger.flush_by(Mark::Mirrored, self.ledger.appended(), deadline);
             self.confirm(cx, id, driver, is_pin);
         }
@@ -423,7 +426,14 @@ impl Desk<'_> {
         };
         let step = replay.attempt.step;
         let verdict = replay.consult(cx, self.ledger, Question { branch: replay.attempt.branch, digest, site, asks });
-        let Some(verdict) = verdict else { return proposed };
+        let Some(verdict) = verdict else {
+            // Its whole process goes, since that may have cached the wrong reply.
+            if let Some(stack) = replay.attempt.misled_at {
+                self.executor.note_misled(self.ledger, step.job, stack);
+                self.interruptions.silence(session);
+            }
+            return proposed;
+        };
         let attempt = replay.attempt;
         if let Verdict::New(by) = verdict {
             warn_if_long(cx, self.ledger, by);
