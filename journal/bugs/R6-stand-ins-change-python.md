@@ -10,5 +10,8 @@
 
 **Tests.** In `tests/bugs/reruns`: `clock_compared_with_array.py`, `imap_unordered_is_ordered.py` and `stand_ins_raise_in_plain_code.py`.
 
+Each branch's clock was at first estimated apart, so a coroutine or a thread was shown an earlier time than another had just seen. A reading is now
+estimated only if nobody else in the process has had a recorded one since the last: `clock_goes_back_between_coroutines.py`.
+
 **Cost.** After sixteen readings at one place, a clock that is read again and again there may be up to 250 µs behind. It still rises with each reading.
 The tape's format changed. Speed was not measured.

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -23,6 +24,10 @@ const LOOK_GAP: Duration = Duration::from_micros(200);
 const MAX_TAPED_BYTES: usize = 32 << 20;
 /// A thread of no step has nothing to hold an object by, so all of its inputs are on its tape.
 const MAX_OWN_INPUT_BYTES: usize = 1 << 20;
+
+/// Stands for the tape, the branch and the site of the latest reading of a clock. An estimate lags, and so would be earlier
+/// than what another thread, coroutine or call has been shown meanwhile.
+static LATEST_READER: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static IS_PAUSED: Cell<bool> = const { Cell::new(false) };
@@ -157,7 +162,8 @@ impl Recorder<'_> {
     pub fn read_clock(self, site: Site, clock: Clock) -> i64 {
         let read = |inputs: &mut StepInputs, branch| {
             let lags = inputs.is_behind() || (!inputs.has_diverged && inputs.tape.is_replaying(branch));
-            inputs.tape.read_clock((branch, site), clock, lags)
+            let reader = std::ptr::from_ref(inputs).addr() as u64 ^ branch ^ site.0;
+            inputs.tape.read_clock((branch, site), clock, lags, LATEST_READER.swap(reader, Relaxed) == reader)
         };
         self.with_inputs(read).unwrap_or_else(|| clock.now_ns())
     }

@@ -58,8 +58,6 @@ pub struct Tape {
     /// What the wall clock and the monotonic one last showed in the replay, and when.
     shown: [Option<(i64, Instant)>; 2],
     paces: Map<Key, Pace>,
-    /// Where each branch last read a clock.
-    latest_reads: Map<u64, Site>,
     pub has_gap: bool,
 }
 
@@ -175,11 +173,11 @@ impl Tape {
     }
 
     /// While the step `lags` behind its earlier attempts, the present would be later than times that it has yet to be shown.
-    pub fn read_clock(&mut self, key @ (branch, site): Key, clock: Clock, lags: bool) -> i64 {
+    /// A reading may be estimated only if it `is_in_a_row` with the last at this key, with none by anybody else between.
+    pub fn read_clock(&mut self, key @ (branch, site): Key, clock: Clock, lags: bool, is_in_a_row: bool) -> i64 {
         let shown = self.shown.get(clock as usize).copied().flatten().filter(|_| lags);
         let now_ns = shown.map_or_else(|| clock.now_ns(), |(time_ns, at)| time_ns + at.elapsed().as_nanos() as i64);
         let (mut pace, estimates) = (self.paces.get(&key).copied().unwrap_or_default(), (branch, Site(!site.0)));
-        let is_in_a_row = self.latest_reads.insert(branch, site) == Some(site);
         let was_estimated = pace.may_estimate().then(|| self.recall(estimates, Track::recall_flag)).flatten();
         let is_estimated = was_estimated.unwrap_or(pace.may_estimate() && is_in_a_row && pace.is_near(now_ns));
         if pace.may_estimate() && was_estimated.is_none() {
@@ -253,7 +251,7 @@ mod tests {
     }
 
     fn read(tape: &mut Tape, key: Key) -> i64 {
-        tape.read_clock(key, Clock::Monotonic, tape.is_replaying(key.0))
+        tape.read_clock(key, Clock::Monotonic, tape.is_replaying(key.0), true)
     }
 
     #[test]
