@@ -142,6 +142,7 @@ impl RecordedInputs for Inputs {
     }
 
     fn forget(&mut self, step: TaskId) {
+        self.has_diverged &= self.is_actor;
         if !self.steps.is_empty() && self.steps.remove(&step).is_some_and(|inputs| inputs.is_listed) {
             self.changed.retain(|listed| *listed != step);
         }

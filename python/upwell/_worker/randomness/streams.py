@@ -154,8 +154,9 @@ class Generator(abc.ABC):
         return not self._stream.seed and self.is_chosen()
 
     def _may_draw_afresh(self) -> bool:
-        is_a_step = Recorder.branch() is not None
-        return is_a_step and not (self._is_in_chosen_state() or Recorder.is_replaying() or _is_actor_replaying())
+        """A re-run that has differed may yet come to logged calls, which rest on the old stream."""
+        may_repeat = Recorder.is_replaying() or Recorder.has_diverged() or _is_actor_replaying()
+        return Recorder.branch() is not None and not (self._is_in_chosen_state() or may_repeat)
 
     def chosen_stream(self) -> Stream | None:
         return self._stream if self._is_in_chosen_state() else None
