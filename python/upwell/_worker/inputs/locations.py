@@ -9,15 +9,23 @@ import socket
 import sys
 from typing import Any
 
+from upwell._native import Recorder
 from upwell._recording import locate, told
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import sites
 
 _SOURCES = {"os": ("getpid", "getppid"), "socket": ("gethostname", "getfqdn"), "platform": ("node",)}
-_TAKE_A_PID = ["kill", "getpgid", "getsid", "pidfd_open", "sched_getaffinity", "sched_setaffinity"]
+_SCHEDULING = "getaffinity setaffinity getparam setparam getscheduler setscheduler rr_get_interval"
+_TAKE_A_PID: dict[str, dict[str, tuple[int, ...]]] = {
+    "os": dict.fromkeys(["kill", "killpg", "getpgid", "getsid", "pidfd_open"], (0,))
+    | {f"sched_{name}": (0,) for name in _SCHEDULING.split()}
+    | {"setpgid": (0, 1), "getpriority": (1,), "setpriority": (1,)},
+    "resource": {"prlimit": (0,)},
+}
+"""Which arguments of each function are PIDs."""
 _OF_A_PROCESS = re.compile(r"^/proc/(\d+)(?=/|$)")
 
-_real_pid, _real_host = os.getpid, socket.gethostname
+_real_pid, _real_parent, _real_host, _real_address = os.getpid, os.getppid, socket.gethostname, socket.gethostbyname
 
 
 def install() -> None:
@@ -25,8 +33,11 @@ def install() -> None:
     for module, names in _SOURCES.items():
         for name in names:
             when_imported(module, functools.partial(_record, name))
-    for name in filter(functools.partial(hasattr, os), _TAKE_A_PID):
-        _translate_pid(name)
+    for module, functions in _TAKE_A_PID.items():
+        for name, places in functions.items():
+            when_imported(module, functools.partial(_translate_pids, name, places))
+    when_imported("psutil", _translate_process)
+    _record_own_address()
     _translate_bound_host()
 
 
@@ -36,7 +47,9 @@ def note_former_pid(pid: int) -> None:
 
 
 def present_pid(pid: Any) -> Any:
-    return _real_pid() if told and type(pid) is int and ("getpid", pid) in told else pid
+    if not told or type(pid) is not int:
+        return pid
+    return _real_pid() if ("getpid", pid) in told else _real_parent() if ("getppid", pid) in told else pid
 
 
 def present_path(path: str) -> str:
@@ -56,13 +69,44 @@ def _record(name: str, module: Any) -> None:
     sites.replace(module, name, tell)
 
 
-def _translate_pid(name: str) -> None:
-    real = getattr(os, name)
+def _translate_pids(name: str, places: tuple[int, ...], module: Any) -> None:
+    if not (real := getattr(module, name, None)):
+        return
 
-    def call(pid: Any, *args: Any, **keywords: Any) -> Any:
-        return real(present_pid(pid), *args, **keywords)
+    def call(*args: Any, **keywords: Any) -> Any:
+        return real(*(present_pid(it) if place in places else it for place, it in enumerate(args)), **keywords)
 
-    sites.replace(os, name, call)
+    sites.replace(module, name, call)
+
+
+def _translate_process(psutil: Any) -> None:
+    """It knows a process by its PID and the time when that began, so neither may be an earlier process's."""
+    real = psutil.Process.__init__
+
+    def begin(self: Any, pid: Any = None) -> None:
+        if (pid := present_pid(pid)) not in (None, _real_pid()):
+            return real(self, pid)  # type: ignore[no-any-return]
+        was_paused = Recorder.set_paused(True)
+        try:
+            real(self, pid)
+        finally:
+            Recorder.set_paused(was_paused)
+
+    sites.replace(psutil.Process, "__init__", begin)
+
+
+def _record_own_address() -> None:
+    """An earlier machine's name may resolve no longer, and its address cannot be bound here."""
+
+    def resolve(host: Any, /) -> str:
+        if type(host) is not str or ("gethostname", host) not in told:
+            return _real_address(host)
+        frame, ask = sys._getframe().f_back, functools.partial(_real_address, _real_host())
+        if not frame or not sites.is_by(frame, sites.Author.USER):
+            return ask()
+        return locate("gethostbyname", sites.at(frame, "gethostbyname", depth=1), ask)
+
+    sites.replace(socket, "gethostbyname", resolve)
 
 
 def _translate_bound_host() -> None:
@@ -74,7 +118,9 @@ def _translate_bound_host() -> None:
                 from upwell import _cluster
 
                 address = _cluster.node_address(), *address[1:]
-            elif any((name, host) in told for name in ("gethostname", "getfqdn", "node")):
+            elif any((name, host) in told for name in ("gethostname", "getfqdn", "node")) or (
+                ("gethostbyname", host) in told and not host.startswith("127.")
+            ):
                 address = _real_host(), *address[1:]
         real(self, address)
 
