@@ -12,4 +12,4 @@ time plus the time since. A child's seed is drawn from the record before the for
 **Tests.** In `tests/bugs/reruns`: `time_limit_fires_at_once.py`, `sleep_for_helper_is_skipped.py`, `deadline_is_past_in_replay.py` and `forked_child_half_replayed.py`.
 
 **Cost.** A replay takes as long as the first run slept, back to the last checkpoint. Not measured. The standard library's own reads are still of the
-present. So `asyncio.timeout_at` records how long it had. A replayed time that is given to `call_at`, or to `Timeout.reschedule`, is still past.
+present. So `asyncio.timeout_at` records how long it had, and so do the program's own calls of `call_at` and `Timeout.reschedule` (`rescheduled_timeout_is_past.py`).

@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import functools
+import sys
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -146,17 +147,34 @@ def _record_pools(module: Any) -> None:
 
 def _record_deadlines(asyncio: Any) -> None:
     """A loop goes by the present, and a replayed clock by the past. So a replay has as long as the first run had."""
+
+    def as_before(when: Any, frame: Any, name: str) -> Any:
+        loop = asyncio._get_running_loop()
+        if loop and when is not None and (site := branches.has_own_loop() and _site(frame, name)):
+            if past := recall(site):
+                return loop.time() + past[0]
+            record(site, when - loop.time())
+        return when
+
+    def record_method(owner: type, name: str) -> None:
+        real = getattr(owner, name)
+
+        def method(self: Any, when: Any, *args: Any, **keywords: Any) -> Any:
+            # Libraries set their timers by the loop's own clock, and in no fixed order.
+            if sites.is_by(sys._getframe(1), Author.USER):
+                when = as_before(when, sites.caller(), name)
+            return real(self, when, *args, **keywords)
+
+        sites.replace(owner, name, method)
+
+    record_method(asyncio.BaseEventLoop, "call_at")
     if not (real := getattr(asyncio, "timeout_at", None)):
         return
 
     def timeout_at(when: float | None) -> Any:
-        loop = asyncio._get_running_loop()
-        if loop and when is not None and (site := branches.has_own_loop() and _site(sites.caller(), "timeout_at")):
-            if past := recall(site):
-                return real(loop.time() + past[0])
-            record(site, when - loop.time())
-        return real(when)
+        return real(as_before(when, sites.caller(), "timeout_at"))
 
+    record_method(asyncio.Timeout, "reschedule")
     asyncio.timeout_at = sites.replace(asyncio.timeouts, "timeout_at", timeout_at)
 
 
