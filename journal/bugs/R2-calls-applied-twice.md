@@ -22,8 +22,16 @@ make one more call because a cache was cold.
 A piece of a pool's work that has repeated all of its own calls does not take another's answer to a call that many make, such as `counter.next()`.
 If any branch could, two pieces that had recorded their numbers would exchange them.
 
-**What no matching can do.** If the order of calls depends on something unrecorded, and the re-run's first call at a site is a new one with no subject to tell it by, it is taken for an old one.
-A child task whose arguments differ runs anew, and its own calls are new. Both are warned of.
+**A guess can be refuted.** A cold cache whose keys were paths gave each key another's reply, and a cold worker's one `counter.next()` took the first row's number.
+In both the re-run soon makes the very call whose place was taken. The node then ends that worker, whose cache holds wrong replies, and begins the task again
+with no guess at that stack. Noise may hit on a logged value by chance, so only a site's first guess is refuted by that alone.
+The tests are `cold_cache_with_long_keys.py` and `cold_worker_shifts_equal_calls.py`. The cost is one more attempt for each such stack, and the first warning stands.
+
+A re-run that had made more calls than were logged counted as caught up, and seeded its generators afresh, though logged calls were yet to come.
+One that has differed now keeps its streams: `cold_cache_changes_random_numbers.py`.
+
+Still open: a child task whose arguments differ runs anew, and its own calls are new (`child_with_noise_repeats_calls.py`). A lone short string or small integer
+that is noise makes a call new (`small_noise_applies_calls_twice.py`). And a wrong guess stands if the logged call never comes, or its site has made one call twice. All are warned of.
 
 **Tests.** `tests/bugs/reruns/*_applies_calls_twice.py` and `cold_cache_gets_other_reply.py`; the matcher's own; `tests/recovery/test_divergence.py`.
 The simulator's oracle and the chaos checker now reject any step that is applied twice, with a warning or without.

@@ -9,4 +9,5 @@ from one site: the re-run's are taken for those that were saved, and the driver 
 
 **Tests.** `tests/bugs/reruns/open_call_that_differs_kills_actor.py` and `stream_that_differs_is_cut_off.py`, `tests/test_generators.py`, and the simulator's half-read stream.
 
-**Cost.** A stream whose values rest on something unrecorded may now begin with one run's and end with another's. If it is their order that differs, some come twice.
+Still open: a stream whose values rest on something unrecorded may begin with one run's and end with another's. If it is their order that differs, some come twice
+and others never, with a warning (`stream_mixes_two_orders.py`).

@@ -9,5 +9,7 @@ the two boots by the wall clock, which its template works out once. A worker tha
 
 **Tests.** `tests/bugs/durability/event_loop_has_another_clock.py` and `reboot_splits_the_clock.py`.
 
-**Cost.** The charter and the welcome have another field. A driver's clock is its machine's own, so on any machine but the founder's, or after a reboot, it differs from
-the workers'. Machines agree only as well as their wall clocks do.
+Still open: a driver's clock is its machine's own, so on any machine but the founder's, or after a reboot, it differs from the workers', even those beside it
+(`drivers_clock_is_another.py`). To move it at `init()` would break the deadlines that the driver already had.
+
+**Cost.** The charter and the welcome have another field. Machines agree only as well as their wall clocks do.
