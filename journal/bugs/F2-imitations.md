@@ -12,4 +12,8 @@ are kept in memory and made again once it has caught up, since they may have die
 
 **Tests.** The programs of F2 in `tests/bugs/files`, and `tests/recovery/test_outside.py`.
 
+**A hole in that fix.** Writes were kept back for as long as the *step* had logged calls ahead of it, and dropped if the file was closed by then. So a thread that
+ran ahead of the others left empty files, and a `multiprocessing.Array`, whose file is named after its process, could not be made. Now nothing is kept back from a file that no earlier attempt
+opened, and what was kept is written at the close. `test_threads_write_their_files_while_another_is_still_replaying` and the test after it show both.
+
 **Cost.** See [F1](F1-changes-made-again.md). Each read of a file passes through Python.

@@ -166,7 +166,7 @@ def _open_descriptor(frame: FrameType, author: Author, file: Any, flags: int, mo
         return descriptor
     if flags & os.O_TRUNC:
         disks.note_creation(path, first.token, is_logged=False)
-    Handle(descriptor, path, flags, first.token).begin(first.size_bytes)
+    Handle(descriptor, path, flags, first.token).begin(first.size_bytes, is_logged=False)
     return descriptor
 
 
@@ -195,7 +195,7 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
         _require_ownership(fstat(descriptor), path)
     handle = Handle(descriptor, path, flags, first.token, is_real=is_lost)
     handle.is_lost, handle.first_inode = is_lost, first.inode
-    handle.begin(first.size_bytes)
+    handle.begin(first.size_bytes, is_logged=True)
     return descriptor
 
 
@@ -254,7 +254,7 @@ def _record_temporary_files(tempfile: Any) -> None:
             token = site_of(name)
             descriptor = request.carry_out(make, lambda it: _describe(it, name, True)._replace(token=token))
             disks.note_creation(name, token, is_logged=False, is_temporary=True)
-            Handle(descriptor, name, flags, token)
+            Handle(descriptor, name, flags, token).begin(0, is_logged=False)
         handles.by_descriptor[descriptor].fileno(is_kept=True)
         return descriptor, path
 

@@ -18,6 +18,7 @@ from os import open as open_for_real
 from typing import Any, NamedTuple
 
 from upwell._native import Recorder
+from upwell._process import thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import disks, maps, outside
 from upwell._worker.inputs.outside import Request, Summary
@@ -88,6 +89,8 @@ class Handle:
         """What the log says was written to it is not there, and is written again."""
         self.is_trace = False
         """It is a bare descriptor that appends, as hot loops have. It waits for no save and no sync."""
+        self._is_new = False
+        """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
         self.first_inode = self.inode
         self._name, self._flags, self._token, self._is_real = path, flags, token, is_real
         self._reads, self._writes, self._others = (site_of(kind, path) for kind in ("read", "write", "use"))
@@ -110,9 +113,9 @@ class Handle:
         self._is_too_large = self._is_copy = self._is_superseded = False
         by_descriptor[descriptor] = self
 
-    def begin(self, size_bytes: int) -> None:
+    def begin(self, size_bytes: int, *, is_logged: bool) -> None:
         """It has just been opened, and had this size the first time."""
-        self._size_bytes = size_bytes
+        self._size_bytes, self._is_new = size_bytes, not is_logged and Recorder.is_replaying()
         if not self._is_writable and 0 < size_bytes <= _SMALL_FILE_BYTES:
             self._look(_SMALL_FILE_BYTES)
 
@@ -275,13 +278,17 @@ class Handle:
         outside.touch()
         if not self.is_lost and self._is_over():
             return True
-        if not self.is_lost and Recorder.is_replaying():
+        if not self.is_lost and self._may_be_written():
             if not (self._is_exposed and self._is_readable):  # A map may have been written over it since.
                 self._unsure.append((position, None if data is None else bytes(data)))
             return True
         outside.save_news()
         self._go_live(may_create=True)
         return False
+
+    def _may_be_written(self) -> bool:
+        """Whether an earlier attempt may have made the write that comes next."""
+        return not self._is_new and Recorder.is_replaying()
 
     def _write_once(self, data: Any) -> int:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
@@ -380,7 +387,7 @@ class Handle:
             return self.descriptor
         if self._is_readable:
             self._unsure.clear()
-        if not Recorder.is_replaying() and self._ending is None:
+        if not self._may_be_written() and self._ending is None:
             if not self.is_trace:
                 outside.save_news()
             self._go_live(may_create=True)
@@ -411,7 +418,8 @@ class Handle:
         is_logged = Recorder.is_recording() and (self._is_over() or self._ending is not None)
         is_news = self._is_changed and not is_logged
         try:
-            if is_news and self._unsure and not Recorder.is_replaying():
+            # A finished call has written it all. Its replay may close the file sooner, as garbage.
+            if is_news and self._unsure and not (thread.run and thread.run.finished and Recorder.is_replaying()):
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
             is_unsaved = self._is_author or (self._is_exposed and not self.is_trace)
