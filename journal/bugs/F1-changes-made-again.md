@@ -12,6 +12,9 @@ with the worker. A change is synchronised before it is logged as done, or a powe
 
 **Tests.** The programs of F1 in `tests/bugs/files`, and `tests/recovery/test_outside.py`.
 
+**Holes in that fix.** A replay left out the removal that had made room for a Unix socket, and could not bind it. It now removes the dead socket, if the path was free the first time.
+A command whose variables were bytes raised `TypeError`. Both have tests in `test_outside.py`.
+
 **Cost.** Two saves and a sync for a change, where a task had none. With three nodes on one disk, at a load of about 60, writing a small file took 13 ms,
 a rename 6.5 ms, a flushed line 5.3 ms, a small read 0.8 ms and a bare append 0.04 ms. Each is the mean of one run of 100 or more. The tape's entries for files, commands and responses have a new format.
 

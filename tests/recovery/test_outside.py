@@ -2,8 +2,11 @@
 
 import fcntl
 import http.server
+import multiprocessing
 import os
 import pathlib
+import shutil
+import socket
 import sqlite3
 import ssl
 import subprocess
@@ -22,7 +25,7 @@ import requests
 import upwell
 from support import until
 
-from .test_inputs import append, run_through_a_death
+from .test_inputs import Sink, append, interrupted, run_through_a_death
 
 
 @pytest.fixture
@@ -336,3 +339,59 @@ def test_a_lock_that_was_held_at_the_death_is_held_again(testbed, folder):
             return is_taken()
 
     assert run_through_a_death(testbed, 1, program)[0]
+
+
+def test_threads_write_their_files_while_another_is_still_replaying(testbed, folder):
+    def write():
+        with open(folder / "begun", "w") as file:
+            print("early", file=file, flush=True)
+            with upwell.unrecorded():
+                (folder / "waiting").touch()
+                until((folder / "killed").exists)
+            print("late", file=file)
+        with open(folder / "new", "wb") as file:
+            np.save(file, np.arange(3))
+        (folder / "text").write_text("whole")
+
+    def program(sink):
+        (writer := threading.Thread(target=write)).start()
+        with upwell.unrecorded():
+            until((folder / "waiting").exists)
+            is_replay = (folder / "killed").exists()
+        if is_replay:
+            writer.join()
+        upwell.get(sink.add.remote(None))
+        writer.join()
+
+    ref = interrupted.remote(sink := Sink.remote(), program)
+    until(lambda: upwell.get(sink.read.remote()))
+    testbed.kill_node_of("interrupted")
+    (folder / "killed").touch()
+    upwell.get([sink.open.remote(), ref])
+    assert [(folder / name).read_text() for name in ("begun", "text")] == ["early\nlate\n", "whole"]
+    assert np.load(folder / "new").tolist() == [0, 1, 2]
+
+
+def test_a_replay_makes_shared_memory_whose_file_is_named_after_its_process(testbed):
+    def work():
+        counts = multiprocessing.Array("i", 2)
+        counts[0] += 1
+        return counts[:]
+
+    assert once(testbed, work) == [1, 0]
+
+
+def test_a_replay_listens_at_the_path_that_it_had_cleared(testbed, folder):
+    def work():
+        (folder / "s").unlink(missing_ok=True)
+        with socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
+            server.bind(str(folder / "s")), server.listen()
+            return client.connect_ex(str(folder / "s"))
+
+    assert once(testbed, work) == 0
+
+
+def test_a_command_may_be_given_its_variables_as_bytes(testbed):
+    run = upwell.remote(lambda: subprocess.check_output("echo $WORD", shell=True, env={b"WORD": b"said"}))
+    assert upwell.get(run.remote()) == b"said\n"
+    assert upwell.get(upwell.remote(lambda: shutil.rmtree.avoids_symlink_attacks).remote())

@@ -61,7 +61,8 @@ def _adapt(subprocess: Any) -> None:
 
 def _site_for(frame: Any, options: dict[str, Any]) -> int:
     """Of the environment, only what differs from this machine's own."""
-    variables = sorted(repr(it) for it in (options.get("env") or {}).items() if os.environ.get(it[0]) != it[1])
+    given = (options.get("env") or {}).items()
+    variables = sorted(repr(it) for it in given if os.environb.get(os.fsencode(it[0])) != os.fsencode(it[1]))
     folder, command = outside.path_of(options.get("cwd") or "."), outside.describe(options.get("args"))
     return sites.at(frame, "command", site_of(command, folder, variables, _checksum(options.get("input"))))
 

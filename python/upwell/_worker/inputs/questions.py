@@ -34,6 +34,8 @@ def replace_all(table: dict[str, str], wrap: Callable[[Any, str], Any]) -> None:
         for name in names.split():
             real = getattr(owner, name)
             stand_in = sites.replace(owner, name, wrap(real, name))
+            if name == "rmtree":
+                stand_in.avoids_symlink_attacks = real.avoids_symlink_attacks
             for able in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids:
                 if real in able:
                     able.add(stand_in)

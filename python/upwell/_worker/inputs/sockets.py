@@ -2,15 +2,21 @@
 
 from __future__ import annotations
 
+import contextlib
+import errno
 import hashlib
+import os
+import socket
+import stat
 import sys
+from types import FrameType
 from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import process
-from upwell._recording import replayed, site_of
+from upwell._recording import replayed, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import commands, outside, sites
+from upwell._worker.inputs import commands, disks, outside, sites
 from upwell._worker.overlap.spawning import here
 
 _RECEIVED = site_of("received")
@@ -30,6 +36,19 @@ def end_call() -> None:
         digest, _received = _received.digest(), None
         if replayed(_RECEIVED, lambda: digest) != digest:
             outside.report_change("what it received on a socket")
+
+
+def clear_for(frame: FrameType, path: str) -> None:
+    """A replay leaves out the removal that made room for a socket, and would find the dead one of its lost attempt."""
+    request = outside.Request(sites.at(frame, "bind", outside.path_of(path)))
+    if not request.is_logged:
+        request.carry_out(lambda: disks.exists(path))
+        outside.save()
+    elif not request.outcome():
+        with unrecorded(), contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
+            # One that is alive, but of another type, is not disturbed by this and gives another error.
+            if stat.S_ISSOCK(os.lstat(path).st_mode) and probe.connect_ex(path) == errno.ECONNREFUSED:
+                os.unlink(path)
 
 
 def _check_sockets(socket: Any) -> None:
