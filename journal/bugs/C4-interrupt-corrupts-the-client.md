@@ -13,7 +13,11 @@ After that, `interrupt_breaks_later_futures.py` still hung once on a busy machin
 like. Its first interrupt lands in the import of the futures' module. Of 3,000 interrupts aimed at that import, 10 left Python's import lock
 held, which gives just that hang. So `init` now imports it. That this was the cause is likely, and not proven.
 
-**Tests.** `tests/bugs/calls/interrupt_leaves_batch_open.py`, `interrupt_breaks_later_futures.py`,
+A second cause was found by aiming 21,000 interrupts at `ref.future()`. It started its thread with `threading`, which lost 3 of them in a
+weak reference's callback, so that a loop never ended, and turned 5 into `RuntimeError`. Another thread now does that.
+
+**Tests.** `tests/bugs/calls/interrupt_is_lost_in_a_future.py`,
+`interrupt_leaves_batch_open.py`, `interrupt_breaks_later_futures.py`,
 `cancel_breaks_later_futures.py`.
 
 **Cost.** One more lock is made for each future. Not measured.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import _thread
 import functools
 import logging
 import operator
@@ -75,7 +76,8 @@ class _Resolver:
         self._caller = process.engine.Caller(session)
         self._changed = SureCondition()
         self._open: dict[int, Callable[[Incoming | BaseException], None]] = {}
-        self._has_thread = False
+        self._starter: int | None = None
+        """While there is a thread to serve, the one that started it."""
 
     def begin(self, ref: ObjectRef[Any], convert: Callable[[Incoming], T]) -> Future[T]:
         future: Future[T] = Future()
@@ -90,19 +92,22 @@ class _Resolver:
         with self._changed:
             self._open[self._caller.begin_get(ref)] = settle
             self._changed.notify()
-            needs_thread = not self._has_thread
-        if needs_thread:
-            threading.Thread(target=self._serve, name="upwell-futures", daemon=True).start()
+            if self._starter is None:
+                self._starter = _thread.start_new_thread(self._start, ())
         return future
 
     def is_busy(self) -> bool:
         return bool(self._open)
 
-    def _serve(self) -> None:
+    def _start(self) -> None:
+        """On a thread of its own, since `threading` can lose a `KeyboardInterrupt`, or turn it into another error."""
         with self._changed:
-            if self._has_thread:
-                return
-            self._has_thread = True
+            if self._starter == _thread.get_ident():
+                self._starter = None
+                threading.Thread(target=self._serve, name="upwell-futures", daemon=True).start()
+                self._starter = _thread.get_ident()
+
+    def _serve(self) -> None:
         # While nothing is awaited this thread keeps off the socket, so that a plain get reads its own answer.
         while self._has_work():
             try:
@@ -114,8 +119,9 @@ class _Resolver:
 
     def _has_work(self) -> bool:
         with self._changed:
-            self._has_thread = bool(self._changed.wait_for(lambda: self._open, _IDLE_LIFE_S))
-            return self._has_thread
+            if not self._changed.wait_for(lambda: self._open, _IDLE_LIFE_S):
+                self._starter = None
+            return self._starter is not None
 
     def _settle_all(self, arrivals: list[tuple[int, Incoming | BaseException]]) -> None:
         for ticket, payload in arrivals:
