@@ -11,6 +11,10 @@ gives the item back.
 **Tests.** `tests/bugs/extras/queue_gives_item_to_the_dead.py`, `queue_loses_item_to_a_timeout.py`, and
 `test_a_read_that_is_cancelled_at_any_moment_loses_nothing`.
 
+**That fix had a bug.** The caller worked out how long it had left to wait by a clock that is not recorded, so the re-run of any task that
+gave a timeout differed. The queue's actor now keeps the deadline, and records its clock:
+`tests/bugs/extras/queue_timeout_differs_in_a_rerun.py`.
+
 **Cost.** A `get` that has to wait is three calls, and an item wakes every waiting reader, who are not served in order. Not
 measured.
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import collections
 import contextlib
+import math
 import queue
 import time
 from collections.abc import Iterable, Iterator
@@ -13,7 +14,10 @@ from typing import Any
 from upwell._cancel import cancel
 from upwell._decorator import remote
 from upwell._objects import get, wait
+from upwell._recording import replayed, site_of
 from upwell.actor import kill
+
+_CLOCK = site_of("queue")
 
 
 class Empty(queue.Empty):
@@ -49,34 +53,34 @@ class Queue:
     # A call that waits in the actor may outlive its caller. So it only waits, and another call then puts or takes.
     def put(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         """Waits for room, for at most `timeout` seconds or not at all, and then raises `Full`."""
-        patience = _Patience(block, timeout)
+        timeout, deadline = _patience(block, timeout), None
         while not get(self.actor.offer.remote(item)):
-            if patience.is_over() or not get(self.actor.await_room.remote(patience.left_s())):
+            if timeout == 0 or not (deadline := get(self.actor.await_room.remote(timeout, deadline))):
                 raise Full
 
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
-        patience = _Patience(block, timeout)
+        timeout, deadline = _patience(block, timeout), None
         while not await self.actor.offer.remote(item):
-            if patience.is_over() or not await _or_cancel(self.actor.await_room.remote(patience.left_s())):
+            if timeout == 0 or not (deadline := await _or_cancel(self.actor.await_room.remote(timeout, deadline))):
                 raise Full
 
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
         """Waits for an item, for at most `timeout` seconds or not at all, and then raises `Empty`."""
-        patience = _Patience(block, timeout)
+        timeout, deadline = _patience(block, timeout), None
         while True:
             with self._taking() as taking:
                 if taken := get(taking):
                     return taken[0]
-            if patience.is_over() or not get(self.actor.await_item.remote(patience.left_s())):
+            if timeout == 0 or not (deadline := get(self.actor.await_item.remote(timeout, deadline))):
                 raise Empty
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> Any:
-        patience = _Patience(block, timeout)
+        timeout, deadline = _patience(block, timeout), None
         while True:
             with self._taking() as taking:
                 if taken := await taking:
                     return taken[0]
-            if patience.is_over() or not await _or_cancel(self.actor.await_item.remote(patience.left_s())):
+            if timeout == 0 or not (deadline := await _or_cancel(self.actor.await_item.remote(timeout, deadline))):
                 raise Empty
 
     @contextlib.contextmanager
@@ -117,18 +121,10 @@ class Queue:
             kill(actor)
 
 
-class _Patience:
-    def __init__(self, block: bool, timeout: float | None) -> None:
-        if block and timeout is not None and timeout < 0:
-            raise ValueError("'timeout' must be a non-negative number")
-        self._timeout_s = timeout if block else 0
-        self._began = time.monotonic() if self._timeout_s else 0
-
-    def is_over(self) -> bool:
-        return self.left_s() == 0
-
-    def left_s(self) -> float | None:
-        return self._timeout_s and max(0, self._began + self._timeout_s - time.monotonic())
+def _patience(block: bool, timeout: float | None) -> float | None:
+    if block and timeout is not None and timeout < 0:
+        raise ValueError("'timeout' must be a non-negative number")
+    return timeout if block else 0
 
 
 async def _or_cancel(waiting: Any) -> Any:
@@ -157,11 +153,11 @@ class _QueueActor:
     async def qsize(self) -> int:
         return len(self._items)
 
-    async def await_item(self, timeout: float | None) -> bool:
-        return await _comes(self._has_item, timeout)
+    async def await_item(self, timeout: float | None, deadline: float | None) -> float | None:
+        return await _comes(self._has_item, timeout, deadline)
 
-    async def await_room(self, timeout: float | None) -> bool:
-        return await _comes(self._has_room, timeout)
+    async def await_room(self, timeout: float | None, deadline: float | None) -> float | None:
+        return await _comes(self._has_room, timeout, deadline)
 
     async def offer(self, item: Any) -> bool:
         if fits := self._fits(1):
@@ -190,7 +186,14 @@ class _QueueActor:
         return taken
 
 
-async def _comes(event: asyncio.Event, timeout: float | None) -> bool:
+async def _comes(event: asyncio.Event, timeout: float | None, deadline: float | None) -> float | None:
+    """If it came in time, the deadline for the next wait. A caller reads no clock, so its re-run is the same."""
+    if timeout is None:
+        await event.wait()
+        return math.inf
+    now = replayed(_CLOCK, time.time)
+    deadline = deadline or now + timeout
     with contextlib.suppress(asyncio.TimeoutError):
-        return event.is_set() or await asyncio.wait_for(event.wait(), timeout)
-    return False
+        if now <= deadline and (event.is_set() or await asyncio.wait_for(event.wait(), deadline - now)):
+            return deadline
+    return None
