@@ -57,6 +57,12 @@ def test_python_is_started_with_the_variables_and_each_is_expanded_once():
     assert upwell.get(refs) == [(1, f"/first:{os.environ['PATH']}")] * 2
 
 
+def test_a_variable_may_be_too_long_to_start_a_process_with():
+    upwell.init(num_cpus=1)
+    options = {"runtime_env": {"env_vars": {"LONG": "x" * 200_000}}}
+    assert upwell.get(upwell.remote(**options)(lambda: len(os.environ["LONG"])).remote()) == 200_000
+
+
 def test_variables_that_python_cannot_start_with_fail_only_their_own_task():
     upwell.init(num_cpus=1)
     with pytest.raises(RuntimeEnvSetupError, match="PYTHONHOME"):

@@ -12,6 +12,9 @@ raises `RuntimeEnvSetupError`. The swapping of modules and variables is deleted.
 
 **Tests.** `tests/bugs/calls/program_inherits_anothers_process.py` and `env_vars_come_too_late.py`, `tests/test_environments.py`, and the pool's own.
 
+**That fix had a bug.** `exec` refuses a variable of over 128 kB, so its job failed. A very long one is now set in the worker:
+`test_a_variable_may_be_too_long_to_start_a_process_with`.
+
 **Cost.** Each program imports its libraries afresh in each worker. Each set of `env_vars` costs a node one start of Python, and a template that lives
 as long as its workers. Not measured.
 

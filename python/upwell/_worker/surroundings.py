@@ -11,7 +11,7 @@ from upwell._native import Performer
 from upwell._process import Attachment, Package
 from upwell._worker import gpus
 from upwell._worker.freshness import Preloaded
-from upwell._worker.templates import SET_LATER, Origin, expand
+from upwell._worker.templates import Origin, expand, is_set_later
 from upwell.exceptions import RuntimeEnvSetupError
 
 _THREADS = "OMP_NUM_THREADS"
@@ -63,7 +63,7 @@ class Surroundings:
         """Those that the process was not started with."""
         has_path = folders or "PYTHONPATH" in variables
         if self.origin.has_variables:
-            variables = {name: value for name, value in variables.items() if name == SET_LATER}
+            variables = {name: value for name, value in variables.items() if is_set_later(name, value)}
         os.environ.update(expand(variables))
         if has_path:  # The folders are added for the sake of subprocesses.
             entries = [*folders, *filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))]

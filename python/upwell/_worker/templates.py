@@ -26,8 +26,12 @@ _IDLE_LIFE_S = 60.0
 _MAX_IDLE_TEMPLATES = 8
 _MAX_KNOWN = 4096
 _MAX_FAILED_STARTS = 3
-SET_LATER = "CUDA_VISIBLE_DEVICES"
-"""A template must know the node's own, among which a job is given its GPUs."""
+_LONGEST_EARLY_BYTES = 100_000
+
+
+def is_set_later(name: str, value: str) -> bool:
+    """A template must know the node's own GPUs, among which a job is given some. And `exec` refuses a very long one."""
+    return name == "CUDA_VISIBLE_DEVICES" or len(os.fsencode(value)) > _LONGEST_EARLY_BYTES
 
 
 def expand(variables: dict[str, str]) -> dict[str, str]:
@@ -155,7 +159,7 @@ class Templates:
         """If it cannot be started, the link is found to have hung up."""
         link, theirs = socket.socketpair()
         link.setblocking(False)
-        early = {name: value for name, value in variables.items() if name != SET_LATER}
+        early = {name: value for name, value in variables.items() if not is_set_later(name, value)}
         environment = self._variables | early | {VARIABLE: f"{os.getppid()} {self._reports}"}
         actions = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)]
         os.set_inheritable(self._reports, True)
