@@ -25,3 +25,11 @@ With every child going through its node, the message that says a task has begun 
 as a bundle of one, and sends no such message. As in any bundle, its first crash costs no retry.
 
 **Format.** `Op::Submit` has no `child`, and `Reply::Brief`, `Place::Child`, `Step::children` and the counts of kept children are gone.
+
+**Tasks that ask for no CPU** always fitted, so all that were queued started before any was blocked: one node asked for 4,725 workers at
+once in `fib(19)`. They now stay queued while 16 jobs lack a worker, and that run took 251 processes (*measured* once).
+`a_task_that_needs_no_cpu_waits_while_many_jobs_lack_a_worker` shows it.
+
+Still open: only blocked tasks are bounded, and one that is waiting for a submission to be saved is not blocked. On three nodes, `fib(19)` with
+`num_cpus=0` passed 1,800 processes and was stopped, where `fib(20)` with one CPU each took 648. It has no program in `tests/bugs`, since that
+would exhaust the machine.

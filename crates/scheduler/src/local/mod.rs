@@ -29,6 +29,9 @@ const STARVATION: Duration = Duration::from_millis(100);
 const STARVED_TURN_GAP: Duration = Duration::from_millis(10);
 /// How far [`Mobility::Guest`]s may overcommit a node.
 const GUEST_CPU: i64 = 2 * UNIT;
+/// A task that asks for no CPU always fits, so it stays queued while this many jobs lack a worker. Otherwise a whole tree
+/// of them would start, each in a process, before any was blocked.
+const MAX_UNSTAFFED: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mobility {
@@ -51,6 +54,7 @@ pub struct Local {
     gpus: Gpus,
     queues: BTreeMap<(Shape, Mobility), Queue>,
     blocked: Blocked,
+    unstaffed: usize,
     next_starved_turn: Time,
     costs: Costs,
     overflow: OverflowMeter,
@@ -65,7 +69,7 @@ impl Local {
         let blocked = Blocked::new((total.cpu / UNIT).max(0) as u32);
         let load = Load { free: total.clone(), capacity: total, ..Load::default() };
         let (queues, next_starved_turn, costs, overflow, helpers, last_run_time) = Default::default();
-        Local { load, gpus, queues, blocked, next_starved_turn, costs, overflow, helpers, last_run_time }
+        Local { load, gpus, queues, blocked, unstaffed: 0, next_starved_turn, costs, overflow, helpers, last_run_time }
     }
 
     pub fn load(&self) -> &Load {
@@ -75,6 +79,11 @@ impl Local {
     /// Tells how slow the network and the disks are, and so what moving a job costs.
     pub fn set_save_time(&mut self, save_time: Duration) {
         self.costs = Costs { save_time };
+    }
+
+    /// Tells how many started jobs are waiting for a worker.
+    pub fn set_unstaffed(&mut self, count: usize) {
+        self.unstaffed = count;
     }
 
     pub fn move_time(&self) -> Duration {
@@ -155,6 +164,11 @@ impl Local {
 
     fn start_from(&mut self, now: Time, least_depth: u16) -> Option<(TaskId, Shape)> {
         let fits = |(shape, mobility): &(Shape, Mobility)| match shape.class {
+            Class::Task
+                if shape.resources.cpu == 0 && self.unstaffed >= MAX_UNSTAFFED && shape.terms.seat.is_none() =>
+            {
+                false
+            }
             Class::Task if *mobility == Mobility::Guest => shape.resources.cpu <= self.load.free.cpu + GUEST_CPU,
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
             Class::Actor | Class::Task => self.load.free.covers(&shape.resources),

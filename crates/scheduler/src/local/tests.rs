@@ -29,6 +29,17 @@ fn the_deepest_job_runs_here_and_the_shallowest_is_passed_on() {
 }
 
 #[test]
+fn a_task_that_needs_no_cpu_waits_while_many_jobs_lack_a_worker() {
+    let mut local = Local::new(Resources::cpus(1));
+    let shape = Shape { resources: Resources::cpus(0), ..one_cpu(Class::Task) };
+    local.push(Time(0), job(0), shape, 0, Mobility::Free, LEAST_MOVE_TIME);
+    local.set_unstaffed(MAX_UNSTAFFED);
+    assert_eq!(local.start(Time(0)), None);
+    local.set_unstaffed(MAX_UNSTAFFED - 1);
+    assert_eq!(local.start(Time(0)).unwrap().0, job(0));
+}
+
+#[test]
 fn a_shallow_job_is_not_starved_by_deep_ones() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     local.push(Time(0), job(0), shape.clone(), 0, Mobility::Free, LEAST_MOVE_TIME);

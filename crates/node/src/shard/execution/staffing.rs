@@ -54,6 +54,7 @@ impl Staffing {
     }
 
     pub fn start_next(&mut self, now: Time) -> Option<TaskId> {
+        self.local.set_unstaffed(self.unstaffed.len());
         let (job, taken) = self.local.start(now)?;
         self.taken.insert(job, taken);
         Some(job)
