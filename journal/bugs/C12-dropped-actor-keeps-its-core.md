@@ -16,5 +16,10 @@ and `test_a_rerun_needs_only_the_replies_of_the_actors_that_it_dropped`.
 first had dropped, gets `ActorDiedError`. Keeping the state would take holds of two strengths in every shard. Format and protocol:
 `Record::LetGo` and `Op::LetGo`.
 
-**What is left.** A handle that is inside a value which the history holds, or among the arguments of a step that is still running,
-keeps its actor until that step's holds end.
+**A checkpoint held it too.** A supervisor that replaced its helper hung, if it had been checkpointed with the old one. Its checkpoint and
+savepoints now let go as its steps do, but not while one is being loaded, since a load that fails drops every handle.
+`tests/bugs/calls/checkpoint_keeps_dropped_actor.py` shows it.
+
+Still open: a handle that is inside a value which the history holds, or among the arguments of a step that is still running,
+keeps its actor until that step's holds end. So a task that has other tasks make actors for it must `kill` each that it has done with.
+`tests/bugs/calls/returned_handle_keeps_dropped_actor.py` shows it.

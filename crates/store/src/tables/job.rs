@@ -354,14 +354,20 @@ impl Job {
     pub fn holds_any_of(&self, before: u64, running: &[u64], actors: &[ObjectId]) -> bool {
         let has_any = |ids: &[ObjectId]| ids.iter().any(|id| actors.contains(id));
         let mut over = (self.cut..before).rev().filter_map(|index| self.step(index));
-        running.iter().filter_map(|index| self.step(*index)).any(|step| has_any(&step.held))
+        let checkpoint = self.actor.iter().flat_map(|actor| &actor.checkpoint);
+        let savepoints = self.annex.iter().flat_map(|annex| annex.savepoints.values()).map(|it| &it.state);
+        checkpoint.chain(savepoints).any(|state| has_any(&state.refs))
+            || running.iter().filter_map(|index| self.step(*index)).any(|step| has_any(&step.held))
             || over.any(|step| has_any(&step.held) || has_any(&step.spec.refs))
     }
 
     /// A replay needs the replies of these actors, which stay held, and not the actors. A running step keeps those of its
     /// arguments, which its worker may have yet to open. Returns the holds that are no longer needed.
     pub(super) fn let_go(&mut self, before: u64, running: &[u64], actors: &[ObjectId]) -> Vec<ObjectId> {
-        let mut freed = Vec::new();
+        let checkpoint = self.actor.iter_mut().flat_map(|actor| &mut actor.checkpoint);
+        let savepoints = self.annex.iter_mut().flat_map(|annex| annex.savepoints.values_mut()).map(|it| &mut it.state);
+        let states = checkpoint.chain(savepoints);
+        let mut freed: Vec<_> = states.flat_map(|state| state.refs.extract_if(.., |id| actors.contains(id))).collect();
         for (index, step) in (self.cut..).zip(&mut self.steps) {
             if index < before || running.contains(&index) {
                 freed.extend(step.held.extract_if(.., |id| actors.contains(id)));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::{Backlog, Reply, Warning};
-use upwell_protocol::{BlobId, Body, Duration, Failure, Purpose, SessionId, TaskId, Time, Value, earliest};
+use upwell_protocol::{BlobId, Body, Duration, Failure, ObjectId, Purpose, SessionId, TaskId, Time, Value, earliest};
 use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, fallbacks};
@@ -446,6 +446,15 @@ impl Host {
         if let Some(blob) = self.drop_checkpoint() {
             keeper.let_go(ledger, blob);
         }
+    }
+
+    /// Its worker has dropped these actors. Returns the first step that it has yet to finish, or nothing if it is loading
+    /// a checkpoint: one that fails to load drops every handle, and the next worker needs them.
+    pub fn let_go(&mut self, actors: &[ObjectId]) -> Option<u64> {
+        if let Checkpoint::Copying { state, .. } = &mut self.checkpoint {
+            state.refs.retain(|id| !actors.contains(id));
+        }
+        self.in_flight.front().map(|step| step.index).or(self.next).filter(|_| !self.is_restoring)
     }
 
     pub fn is_copying_checkpoint(&self) -> bool {

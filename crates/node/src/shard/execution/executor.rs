@@ -133,18 +133,18 @@ impl Executor {
     }
 
     /// Only of what the worker has got past, since a step that it has yet to replay may come by another handle.
-    pub fn let_go(&self, cx: &mut Context, ledger: &mut Ledger, worker: SessionId, mut actors: Vec<ObjectId>) {
+    pub fn let_go(&mut self, cx: &mut Context, ledger: &mut Ledger, worker: SessionId, mut actors: Vec<ObjectId>) {
         let attempts = self.attempts.values().filter(|attempt| attempt.session == worker && !attempt.replaying);
         let mut steps: Vec<_> = attempts.map(|attempt| attempt.step).collect();
         steps.sort_unstable();
-        let host = self.actor_on(worker).and_then(|actor| self.hosts.get(&actor));
-        let Some(job) = host.map(|host| host.job).or(steps.first().map(|step| step.job)) else { return };
+        let host = self.actor_on(worker).and_then(|actor| self.hosts.get_mut(&actor));
+        let Some(job) = host.as_ref().map(|host| host.job).or(steps.first().map(|step| step.job)) else { return };
         if self.drafts.is_under_way(worker) {
             return; // It has counted the step's holds.
         }
-        let before = host.and_then(|host| host.in_flight.front().map(|step| step.index).or(host.next)).unwrap_or(0);
-        let running: Vec<_> = steps.iter().filter(|step| step.job == job).map(|step| step.index).collect();
         actors.retain(|id| id.is_actor() && id.task != job);
+        let Some(before) = host.map_or(Some(0), |host| host.let_go(&actors)) else { return };
+        let running: Vec<_> = steps.iter().filter(|step| step.job == job).map(|step| step.index).collect();
         if ledger.tables().job(job).is_some_and(|job| job.holds_any_of(before, &running, &actors)) {
             ledger.commit(cx, Record::LetGo { job, before, running, actors });
         }
