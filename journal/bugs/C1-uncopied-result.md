@@ -16,4 +16,5 @@ installed. A re-run asks for no core: it is brief, and the recovery lane has rat
 whose earlier figures for recomputing were taken before this. Re-runs may oversubscribe the node that took the shard over. Neither
 was measured. Protocol: `Op::Unrepeatable`.
 
-**What is left.** Installed packages are trusted to stay as they are, and to agree between machines, while a value is held.
+Still open: installed packages are trusted to stay as they are, and to agree between machines, while a value is held. After an upgrade
+and a death, such a value raises `NondeterminismError`. `tests/bugs/calls/uncopied_result_after_upgrade.py` shows it.

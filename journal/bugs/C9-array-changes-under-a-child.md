@@ -10,5 +10,6 @@
 
 **Cost.** A long-lived child keeps all that was on loan at its fork in the store's memory.
 
-**What is left.** The node takes back all loans when the parent ends, so a child that outlives its parent on a shared node is not
-covered. Nor is one that closes descriptors which it did not open.
+Still open: the node takes back all loans when the parent ends, so a child that outlives its parent on a shared node is not
+covered. Nor is one that closes descriptors which it did not open. Such a child may read another value's bytes, with no error, so give it a
+copy. `tests/bugs/calls/array_changes_under_orphaned_child.py` shows it.

@@ -12,5 +12,6 @@ like any other, and buried when a worker has all of its state and is told to run
 
 **Cost.** One more record for each actor that has a hook. Format: `Actor::is_dismissed` and `Record::Farewell`.
 
-**What is left.** A node that dies while the hook itself is running does not have it run again. An actor that is still recovering
-when its driver's program is over is ended without it.
+Still open: a node that dies while the hook itself is running does not have it run again. An actor that is still recovering
+when its driver's program is over is ended without it. `tests/bugs/extras/shutdown_hook_dies_with_its_node.py` shows the first. To fix
+it, the burial would have to follow the hook, and the hook be a step with a history.

@@ -15,5 +15,6 @@ new group.
 **Cost.** A displaced group's owner surveys four times a second for as long as it waits. Format and protocol: `Plan::was_whole`,
 and `displaced` in surveys.
 
-**What is left.** Nothing is taken back from another program, nor from a group that was placed while the first was suspended. Room
+Still open: nothing is taken back from another program, nor from a group that was placed while the first was suspended. Room
 that is not yet enough for a displaced group is not kept for it, and a waiting actor may take a group's room or the reverse.
+`tests/bugs/extras/another_program_keeps_a_suspended_ones_gpu.py` shows the first.
