@@ -14,5 +14,9 @@ the simulator's workers now fail to load a quarter of the checkpoints that have 
 **Cost.** Up to 32 MB of memory for each shard, and as much on each copy's disk. The inputs that a step has read are logged ahead of a savepoint, and a constructor's
 ahead of its checkpoint, where before they were left out. The time was not measured. The log has two new records, a job a new field, and `Reply::Restore` says whether there is a fallback.
 
+**A leak that this caused.** A fallback could hold a ref whose value had not reached its shard, and so was not seen to contain a handle. That actor and its
+resources were never freed, which the simulator's seed 8100555 showed. Such a fallback is now dropped too, so an actor that is shown refs and reads none has a
+shorter one. The test is `fallback_keeps_an_actor_alive.py`. Asking for the value and deciding when it comes would keep more, and was not tried.
+
 **What is left.** A job whose history has outgrown its fallback still waits for a machine that fits. Keeping histories in blobs would move that limit to the size of the disks.
 Carrying the libraries would cure the first case, but PyTorch's are 3 GB. Neither was tried.

@@ -101,11 +101,12 @@ impl Tables {
             Some(handles)
         };
         let handles = self.job(id).and_then(weigh);
-        let others = handles.iter().flatten().copied().filter(|held| *held != id.actor().object());
+        let others = handles.iter().flatten().copied().filter(|held| held.is_actor() && *held != id.actor().object());
         Backlog { is_heavy: handles.is_none(), is_leaving: false, handles: others.collect() }
     }
 
     /// The actors that these holds keep alive and the job's checkpoints do not, unless the values outgrow the room.
+    /// A value that is not here yet is listed too, since it may turn out to have a handle in it.
     fn weigh(&self, job: &Job, holds: impl Iterator<Item = ObjectId>, mut room_bytes: u64) -> Option<Vec<ObjectId>> {
         let mut seen: Set<_> = job.states().flat_map(Value::holds).collect();
         let (mut holds, mut inner, mut handles) = (holds, Vec::new(), Vec::new());
@@ -116,10 +117,9 @@ impl Tables {
                     inner.extend(&value.refs);
                     size_of(value)
                 }
-                None if self.objects.is_unasked(held) => UNKNOWN_BYTES,
                 None => {
-                    handles.extend(held.is_actor().then_some(held));
-                    0
+                    handles.extend((held.is_actor() || self.objects.is_pending(held)).then_some(held));
+                    if self.objects.is_unasked(held) { UNKNOWN_BYTES } else { 0 }
                 }
             };
             room_bytes = room_bytes.checked_sub(HOLD_BYTES + size_bytes)?;
