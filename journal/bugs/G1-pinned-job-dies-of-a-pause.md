@@ -13,6 +13,7 @@ after ten seconds, since it has no state to keep and its library is waiting to h
 that is pinned to a dead node, which used to require the failure.
 
 The simulator's random workloads pin some tasks to machines that are then destroyed or cut off. Its operator now forgets those, and no others.
+It also does so before the check that all is collected, since pinned work that nobody had waited for was taken for a leak (seed 203).
 
 **Cost.** Work that is pinned to a machine that never returns waits for an operator, where Ray fails it.
 

@@ -57,6 +57,8 @@ pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
     skip_time(sim, HOLDING_JUMPS)?;
     finish_work(sim)?;
 
+    // Pinned work that nobody has waited for is still waiting itself.
+    forget_the_awaited(sim);
     sim.note("every driver is gone, and retention passes again");
     sim.oracle_mut().notebook.retention_passed();
     skip_time(sim, RETENTION_PERIODS * JUMPS_PER_PERIOD)?;
@@ -86,10 +88,14 @@ pub fn finish_work(sim: &mut Simulation) -> Result<(), Violation> {
 }
 
 /// Work that is pinned to a node that stays dead waits for an operator, who forgets that node and no other.
+fn forget_the_awaited(sim: &mut Simulation) {
+    sim.awaited_in_vain().into_iter().for_each(|host| sim.strike(Fault::Forget(host)));
+}
+
 pub(crate) fn await_completion(sim: &mut Simulation, is_done: impl Fn(&Simulation) -> bool) -> Result<(), Violation> {
     let limit = sim.now() + WORK_LIMIT;
     while sim.now() + OPERATOR_PATIENCE < limit && !sim.wait_for(OPERATOR_PATIENCE, &is_done)? {
-        sim.awaited_in_vain().into_iter().for_each(|host| sim.strike(Fault::Forget(host)));
+        forget_the_awaited(sim);
     }
     sim.require(Promise::Completion, limit - sim.now(), is_done)
 }
