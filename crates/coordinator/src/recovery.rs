@@ -208,7 +208,7 @@ impl Recovery {
             Attempt::new(now, Ballot { round: self.last_round, convener: self.info.peer.incarnation }, state.position())
         });
         if attempt.delta.is_none() && present.iter().all(|peer| attempt.promises.contains_key(&peer.node)) {
-            attempt.choose(now, &state, self.info.peer, CouncilId(self.random.draw()));
+            attempt.choose(now, &state, self.info.peer, self.random.draw());
         }
         if let Some(delta) = attempt.delta.clone().filter(|_| attempt.accepted_by.len() >= quorum) {
             ledger.commit(delta, outbox);
@@ -276,11 +276,13 @@ impl Attempt {
     }
 
     /// Picks the delta to decide, unless any that has promised is ahead.
-    fn choose(&mut self, now: Time, state: &State, convener: Peer, next_council: CouncilId) {
+    fn choose(&mut self, now: Time, state: &State, convener: Peer, random: u64) {
         let promises = self.promises.values();
         if promises.clone().any(|each| each.version > self.base.version) {
             return;
         }
+        let machines = BTreeSet::from_iter(promises.clone().map(|each| &each.info.machine));
+        let next_council = CouncilId::of_recovery(random, machines.len() == 1);
         let in_doubt = promises.clone().flat_map(|each| &each.accepted).filter(|each| each.delta.base == self.base);
         self.delta = Some(match in_doubt.max_by_key(|proposal| proposal.rank) {
             Some(proposal) => proposal.delta.clone(),

@@ -15,6 +15,17 @@ pub struct ClusterId(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CouncilId(pub u64);
 
+impl CouncilId {
+    /// The ID of a council that a recovery forms also says whether one machine formed it by itself.
+    pub fn of_recovery(random: u64, is_lone: bool) -> Self {
+        CouncilId(random << 1 | u64::from(is_lone))
+    }
+
+    pub fn is_of_lone_recovery(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
 /// One Raft group. Its seats never change: the last thing that a council commits is its successor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Council {

@@ -320,6 +320,23 @@ fn a_founder_that_has_gone_on_from_its_first_disk_gives_that_up_whoever_it_meets
 }
 
 #[test]
+fn a_restored_backup_is_not_given_up_for_a_node_that_joined_later() {
+    let mut cluster = Cluster::of(3, 10);
+    let backup: Vec<_> = cluster.nodes.iter().map(|node| node.disk.clone()).collect();
+    cluster = cluster.grown_to(6);
+    (0..6).for_each(|index| cluster.kill(index));
+    cluster.views.clear();
+    for (index, disk) in backup.into_iter().enumerate() {
+        cluster.nodes[index].disk = disk;
+        cluster.restart(index);
+    }
+    cluster.settle();
+    cluster.restart(5);
+    cluster.run_for(ms(5000));
+    assert!(cluster.nodes.iter().all(|node| node.reach.is_some()));
+}
+
+#[test]
 fn a_fork_is_known_as_one_though_its_founder_crashed_just_as_it_began() {
     let cluster = Cluster::of(1, 10);
     let old_disk = cluster.nodes[0].disk.clone();

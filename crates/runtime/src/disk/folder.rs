@@ -83,10 +83,14 @@ impl Folder {
     }
 
     /// Moves the log and the blobs to a new folder, which it returns, and only then replaces the coordinator's files.
-    /// If that is cut short, the old files will have the node do it again.
+    /// Those are kept there too, since the log is of no use without them. If all this is cut short, the old files will
+    /// have the node do it again.
     pub fn set_aside(&self, coordinator: &Files) -> Result<PathBuf, Error> {
         let aside = self.path.join(format!("abandoned-{:08x}", os::random()? as u32));
-        fs::create_dir(&aside).at(&aside)?;
+        let (kept, old) = (aside.join("coordinator"), self.load(Volume::Coordinator)?);
+        fs::create_dir_all(&kept).at(&kept)?;
+        old.iter().try_for_each(|(name, bytes)| replace(&kept.join(name), bytes)).at(&kept)?;
+        sync_folder(&kept).at(&kept)?;
         for part in [self.volume(Volume::Log), self.blobs()] {
             let moved = aside.join(part.file_name().expect("it is in the folder"));
             fs::rename(&part, moved).and_then(|()| fs::create_dir(&part)).at(&part)?;
@@ -233,6 +237,20 @@ mod tests {
             fs::write(&path, text).unwrap();
             assert_eq!(folder.claim(None).unwrap(), id);
         }
+    }
+
+    #[test]
+    fn what_is_set_aside_has_all_that_a_node_starts_from() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        let files = [folder.volume(Volume::Coordinator), folder.volume(Volume::Log), folder.blobs()];
+        let files = files.map(|part| part.join("file"));
+        files.iter().for_each(|file| fs::write(file, "old").unwrap());
+        let aside = folder.set_aside(&Files::from([("file".to_owned(), "new".into())])).unwrap();
+        for file in &files {
+            assert_eq!(fs::read(aside.join(file.strip_prefix(dir.path()).unwrap())).unwrap(), b"old");
+        }
+        assert_eq!(files.map(|file| fs::read(file).ok()), [Some(b"new".to_vec()), None, None]);
     }
 
     #[test]
