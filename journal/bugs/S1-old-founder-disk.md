@@ -9,7 +9,7 @@ Its empty log of epoch 2 then beat the full ones of epoch 1, and after ten such 
 **Fix.** Only a recovery can fork a history, so the list of its recoveries names one (`coordinator/src/ancestry.rs`). Every node keeps that
 *ancestry* on disk, voter or not, and every message names the last recovery. Two nodes that differ compare their lists.
 - No state is adopted from another history, and no node joins one.
-- If one history went back to an old state and has fewer nodes, it is given up. Each of its nodes moves its log and blobs to
+- If one machine took a history back to an old state, and it has fewer nodes, it is given up. Each of its nodes moves its data to
   `abandoned-*` in its folder, and joins the other as with an empty disk. So no epoch of a fork is ever compared with a true one.
 - Otherwise both are left alone, and each logs an error that names the other.
 - A follower takes entries only from its primary's incarnation, and a shard takes no letters from one that its view does not list.
@@ -23,6 +23,14 @@ messages have changed.
 **Not taken.** Ignoring offers of a later epoch than the view's leaves equal epochs, and a fork that has overtaken. A tag on each epoch
 would have changed the log's format, and still needed a rule for which state wins.
 
+**Found in the first fix.**
+- Three machines that had been restored from a backup all set their data aside, on meeting one node that had joined later. Now a council's ID
+  says whether one machine formed it alone, and only such a fork is given up (`a_restored_backup_is_not_given_up…`).
+- If the founder had been stopped for the image, both histories recovered from that state, and the true one gave way to a fork that had
+  gained more nodes. In that case only a history of one node is now given up (the table in `ancestry.rs`).
+- `abandoned-*` lacked the coordinator's file, so no node could have been started from it (`what_is_set_aside_has_all…`).
+- A driver that had outlived the power cut went back to the fork, and was told that its session was lost. It now takes no view that lacks a
+  member, and resumes at no restarted node that has such a view (`cluster/driver_meets_old_founder_disk.py`). That costs a view at each resumption.
+
 **Left.** A founder on its first disk that hears from nobody cannot know that it is old. If a new machine joins it meanwhile, the two
-answer as an empty cluster until they meet a node of the true one. Drivers and commands still take the view with the highest version, so
-one that has seen a fork which had overtaken must be started again.
+answer as an empty cluster until they meet a node of the true one. Until then a new driver or a command may reach either.

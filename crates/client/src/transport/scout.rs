@@ -104,13 +104,27 @@ impl Scout {
             }
             let (endpoint, Ok(report)) = self.hear(end.saturating_duration_since(Instant::now()))? else { continue };
             let primary = self.view.primary(caller.shard).filter(|primary| primary.node == report.status.node);
-            if primary.is_some()
+            if primary.is_some_and(|primary| self.remembers(endpoint, primary))
                 && let Some(connection) = self.attach(endpoint, &report, Some(caller))
             {
                 self.attached = primary;
                 return Some(connection);
             }
         }
+    }
+
+    /// A founder that has gone on from its first disk has the same ID and address, and would say that the driver's
+    /// session is lost. It gives that history up as soon as it meets one of the nodes that it has never heard of.
+    fn remembers(&self, endpoint: SocketAddr, primary: Peer) -> bool {
+        let report = status(endpoint, &self.tls, Viewing::Always, STATUS_TIMEOUT);
+        report.ok().and_then(|report| report.status.view).is_some_and(|view| {
+            view.living(primary.node).is_some_and(|info| info.peer == primary) || self.has_every_member(&view)
+        })
+    }
+
+    /// No later view of the same history lacks any.
+    fn has_every_member(&self, view: &View) -> bool {
+        self.view.members.keys().all(|node| view.members.contains_key(node))
     }
 
     /// A member on this machine is better than a listed node on another, since it shares its memory.
@@ -155,7 +169,8 @@ impl Scout {
         self.asking.remove(&endpoint);
         if let Ok(report) = &mut answer {
             self.answered_at = Instant::now();
-            if let Some(view) = report.status.view.take().filter(|view| view.version > self.view.version) {
+            let is_later = |view: &View| view.version > self.view.version && self.has_every_member(view);
+            if let Some(view) = report.status.view.take().filter(is_later) {
                 self.view = view;
                 self.learn_members();
             }
