@@ -17,5 +17,8 @@ version of the program was often right without the fix, since the shard may go t
 **Cost.** Up to four more messages with each ping of a silent node. A shard whose home is slow to catch up changes hands at each eviction.
 Neither is measured. There is a new message.
 
-**Left.** A driver reaches its shard's primary only directly. If its machine has no node, or that node is down, a broken link to that primary
-still holds it up. A new node that knows no voter but the leader must reach the leader.
+**Left.** A new node that knows no voter but the leader must reach the leader.
+
+Still open: a driver reaches its shard's primary only directly. If its machine has no node, or that node is down, a broken link to that primary
+holds it up until the link is mended, and its warning blames the shard (`durability/broken_link_stops_driver_without_node.py`). Nothing is lost.
+Another node would have to pass its session through, which was not tried.

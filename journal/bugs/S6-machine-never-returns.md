@@ -25,4 +25,5 @@ messages have changed. Accepting no longer depends on which incarnation promised
 **A first attempt** took two offers as enough and did no more. It failed even with five nodes, for the shortened list.
 
 **Left.** Two voters of three, and a shard with `memory` durability, need `upwell forget`: one of two disks may be old, and what was only
-mirrored may be on the third. The model does not cover exactly half of the voters going on.
+mirrored may be on the third. So does a shard with one copy on the missing machine and another on an empty disk. Two old
+disks now outvote a good one that is over 3 s late, where before it was waited for. The model does not cover exactly half of the voters going on.
