@@ -5,8 +5,10 @@ import os
 import pytest
 
 import upwell
-from support import Counter, is_running, until
+from support import Counter, is_running, unreplayable, until
 from upwell import get, remote
+from upwell.cluster_utils import Cluster
+from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 pytestmark = pytest.mark.usefixtures("disconnected")
 
@@ -46,3 +48,82 @@ def test_a_task_with_a_gpu_has_a_process_that_does_nothing_else():
     assert len(set(own) - set(others)) == 6
     until(lambda: not any(map(is_running, own)))
     assert get(remote(num_gpus=1)(devices).remote()) == ([0], "0")
+
+
+def test_no_call_of_an_actor_with_a_gpu_is_left_to_a_replay():
+    @remote(num_gpus=1)
+    class Sums:
+        total = b""
+
+        def step(self):
+            self.total += unreplayable()
+
+        def read(self):
+            return self.total
+
+    upwell.init(num_cpus=2, num_gpus=1)
+    sums = Sums.remote()
+    get([sums.step.remote() for _ in range(3)])
+    before = get(sums.read.remote())
+    upwell.kill(sums, no_restart=False)
+    assert get(sums.read.remote()) == before
+
+
+def test_nor_is_any_call_of_one_that_has_opened_a_gpu_without_reserving_it():
+    @remote
+    class Sums:
+        total = b""
+
+        def step(self):
+            from upwell._worker import gpus
+
+            gpus._DEVICE_FILES, gpus.are_present = ("/dev/zero",), True  # It stands in for a GPU.
+            with upwell.unrecorded():
+                os.open("/dev/zero", os.O_RDONLY)
+            self.total += unreplayable()
+
+        def read(self):
+            return self.total
+
+    upwell.init(num_cpus=2)
+    sums = Sums.remote()
+    get([sums.step.remote() for _ in range(3)])
+    before = get(sums.read.remote())
+    upwell.kill(sums, no_restart=False)
+    assert get(sums.read.remote()) == before
+
+
+@pytest.mark.parametrize("is_saveable", [True, False], ids=["checkpoint", "replay"])
+@pytest.mark.parametrize("is_taken", [False, True], ids=["free", "taken"])
+def test_a_recovered_actors_old_index_leads_to_a_device_of_its_own(is_saveable, is_taken):
+    @remote(num_gpus=1, num_cpus=0, runtime_env={"env_vars": {"RAY_EXPERIMENTAL_NOSET_CUDA_VISIBLE_DEVICES": "1"}})
+    class Learner:
+        def __init__(self):
+            self.index = upwell.get_gpu_ids()[0]
+            self.never_saved = None if is_saveable else (_ for _ in ())
+
+        def device(self):
+            assert upwell.get_gpu_ids() == [self.index]
+            return int(os.environ.get("CUDA_VISIBLE_DEVICES", "0,1").split(",")[self.index])
+
+    def on(node):
+        return Learner.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True))
+
+    cluster = Cluster()
+    try:
+        _, doomed, spare = (cluster.add_node(num_gpus=gpus) for gpus in (0, 2, 2))
+        upwell.init(address=cluster.address)
+        learners = {}
+        for node in doomed, spare:
+            for index in 0, 1:
+                learners[node is spare, index] = on(node).remote()
+                get(learners[node is spare, index].__ray_ready__.remote())
+        for place in [(False, 0), (True, 0)] + [(True, 1)] * (not is_taken):
+            upwell.kill(learners.pop(place))
+        until(lambda: upwell.available_resources().get("GPU") == 4 - len(learners))
+        cluster.remove_node(doomed, allow_graceful=False)
+        devices = get([learner.device.remote() for learner in learners.values()])
+        assert devices == ([0, 1] if is_taken else [1])
+    finally:
+        upwell.shutdown()
+        cluster.shutdown()

@@ -65,6 +65,7 @@ def remote(*targets: Any, **options: Any) -> Any:
         lifetime: "detached" to live without handles, until it is killed.
         checkpoint: "every_call" for an actor that reads clocks or devices, and so cannot be replayed.
             "pickle" to be saved by pickles instead of images of its process, and "snapshot" never to be.
+            An actor that uses a GPU is saved with every call, unless it has "pickle".
 
     An actor's state is what its instance refers to, and the globals and class attributes of your own code. See
     `upwell.actor` for one that cannot be checkpointed.

@@ -474,6 +474,9 @@ class Caller:
 
     def __new__(cls, session: Session) -> Caller: ...
     def cancel(self, ref: ObjectRef[Any], force: bool, recursive: bool) -> None: ...
+    def keep_gpus(self, former: list[int]) -> list[int]:
+        """Returns all of the node's GPUs, and first those that this actor then has."""
+
     def is_call(self, ref: ObjectRef[Any]) -> bool: ...
     def consume(self, result: ObjectRef[Any], count: int | None) -> None:
         """With None, the producer never waits for its reader again."""

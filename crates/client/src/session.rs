@@ -293,6 +293,14 @@ impl Session {
         }
     }
 
+    /// See [`Op::KeepGpus`].
+    pub fn keep_gpus(&self, host: &impl Host, former: Vec<u32>) -> Result<Vec<u32>, Error> {
+        match self.ask(host, Op::KeepGpus(former))? {
+            Some(Answer::Ready(devices)) => Ok(devices),
+            _ => Err(breach("did not list its GPUs").into()),
+        }
+    }
+
     /// Checks an ID that came from outside the engine. Only its owner could say that it has expired, so a reader
     /// would wait for ever for one whose owner does not exist.
     pub fn check_origin(&self, host: &impl Host, object: ObjectId) -> Result<(), Error> {

@@ -202,6 +202,9 @@ pub enum Op {
     KeepRecording {
         name: String,
     },
+    /// The actor that this worker is to host had these GPUs before, and takes them in place of its own if they are free.
+    /// Answered by a [`Reply::Ready`] with all of the node's GPUs, and first those that the actor then has.
+    KeepGpus(Vec<u32>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -263,6 +266,7 @@ impl Op {
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
             | Op::IsCall(_)
+            | Op::KeepGpus(_)
             | Op::Branch(_)
             | Op::Follow(_)
             | Op::Inputs { .. }

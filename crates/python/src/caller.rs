@@ -36,6 +36,10 @@ impl Caller {
         self.client().is_call(&self.0.get().host(py), self.task_of(object)?).or_raise()
     }
 
+    fn keep_gpus(&self, py: Python, former: Vec<u32>) -> PyResult<Vec<u32>> {
+        self.0.get().client.keep_gpus(&self.0.get().host(py), former).or_raise()
+    }
+
     fn consume(&self, result: &ObjectRef, count: Option<u32>) -> PyResult<()> {
         self.client().consume(self.task_of(result)?, count.unwrap_or(u32::MAX)).or_raise()
     }

@@ -71,6 +71,24 @@ impl Gpus {
         self.shares.remove(&job).into_iter().flatten().for_each(|share| self.add(share.lot, share.amount));
     }
 
+    /// Moves all of a job's shares to these devices, within the same bundles, or else none.
+    pub fn exchange(&mut self, job: TaskId, wanted: &[u32]) {
+        let Some(held) = self.shares.get(&job).filter(|held| held.len() == wanted.len()) else { return };
+        let moved = held.iter().zip(wanted).map(|(it, &device)| Share { lot: Lot { device, ..it.lot }, ..*it });
+        let moved: Vec<_> = moved.collect();
+        let mut free = self.free.clone();
+        held.iter().for_each(|share| *free.entry(share.lot).or_default() += share.amount);
+        moved.iter().for_each(|share| *free.entry(share.lot).or_default() -= share.amount);
+        if free.values().all(|left| *left >= 0) {
+            self.free = free;
+            self.shares.insert(job, moved);
+        }
+    }
+
+    pub fn devices(&self) -> impl Iterator<Item = u32> {
+        self.free.keys().filter(|lot| lot.bundle.is_none()).map(|lot| lot.device)
+    }
+
     /// Sets devices aside for a bundle, if there is room.
     pub fn reserve(&mut self, bundle: Seat, amount: i64) -> bool {
         let Some(shares) = self.choose(None, amount) else { return false };

@@ -18,7 +18,7 @@ from upwell._native import Restore, Run
 from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._serialization import forwarded
-from upwell._worker import checkpoints, randomness
+from upwell._worker import checkpoints, gpus, randomness
 from upwell._worker.inputs import made, queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
@@ -38,6 +38,7 @@ _HINTS = "__upwell_save__", "__upwell_stateless__"
 """A class that has one of these has been written to be pickled."""
 _IMAGE_BYTES = 8 << 20
 """About the least that one takes."""
+_COSTLY_BYTES = 64 << 20
 
 
 class HostedActor:
@@ -49,13 +50,13 @@ class HostedActor:
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
     is_replying = False
-    _has_replayed = _has_unwatched_database = False
+    _has_replayed = _has_unwatched_database = _has_named_cost = False
 
     def __init__(
         self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
     ) -> None:
         assert order.actor_id is not None
-        # Every call reads these five, and Python finds an instance's attribute much sooner than its class's default.
+        # Every call reads these six, and Python finds an instance's attribute much sooner than its class's default.
         self.overlap: Overlap | None = None
         """Runs its calls, if they may overlap."""
         self.background: Background | None = None
@@ -63,6 +64,7 @@ class HostedActor:
         self.watch: Watch | None = None
         """Says whether a call needs a checkpoint with its reply."""
         self.is_exiting = False
+        self.uses_gpu = gpus.is_in_use()
         self._must_report_restart = False
         self.midway: Midway | None = None
         """The rest of the call in which its savepoint was taken, until that is run."""
@@ -199,6 +201,25 @@ class HostedActor:
             if path := made.open_for_update():
                 self.turn_to_pickles(f"{path} is open for both reading and writing")
         return path is not None
+
+    def look_for_gpu(self) -> None:
+        """One that it has not reserved."""
+        if not self.uses_gpu and gpus.is_in_use():
+            self.uses_gpu = True
+            self.turn_to_pickles("it uses a GPU")
+
+    def is_due_for_gpu(self, run: Run) -> bool:
+        """A GPU adds in no fixed order, so no call is left to a replay, unless the user has chosen that."""
+        if self.settings.checkpoint != "auto" or run.deterministic or not self.inputs.is_saveable:
+            return False
+        if (size := self.inputs.state_bytes) > _COSTLY_BYTES and not self._has_named_cost:
+            self._has_named_cost = True
+            self._warn(
+                "gpu-cost",
+                f"uses a GPU, so its {size >> 20} MB of state are saved with every reply. If its calls change nothing "
+                'on the GPU, or their last bits do not matter, give it checkpoint="pickle".',
+            )
+        return True
 
     def is_due_at_birth(self, run: Run) -> bool:
         """Whether its constructor's reply needs a checkpoint."""

@@ -1,29 +1,75 @@
-"""Shows a worker only the GPUs that its task or actor was given, and says when a replay has computed on them."""
+"""Shows a worker only the GPUs that its task or actor was given, keeps their indices through a recovery, and says when
+a replay has computed on them."""
 
+import array
+import contextlib
 import os
 from collections.abc import Callable
 
-from upwell._native import Run
+from upwell._native import Caller, Recorder, Run, Session
 from upwell._process import attached, process
-from upwell._recording import unrecorded
+from upwell._recording import site_of, unrecorded
 
 _VARIABLE = "CUDA_VISIBLE_DEVICES"
 # Read as the template starts, before any program's `env_vars` apply.
 _NODES_DEVICES = [device for device in os.environ.get(_VARIABLE, "").split(",") if device]
 _DEVICE_FILES = "/dev/nvidia", "/dev/kfd"
+are_present = any(map(os.path.exists, ("/dev/nvidiactl", "/dev/kfd")))
+"""Whether this machine has any, which code may use without having reserved one."""
+_FIRST_INDICES = site_of("gpus")
 
 _has_replayed = False
+_indices: list[int] = []
+"""By which the job knows its devices, among those that the node itself can see."""
+_order: list[int] = []
+"""All of those devices, in an order that puts the job's at these indices, if they are not there anyway."""
 
 
 def use(indices: list[int]) -> None:
-    """The indices count among the devices that the node itself can see. The process ends with this job."""
-    process.gpu_ids = [_NODES_DEVICES[index] if index < len(_NODES_DEVICES) else index for index in indices]
+    """The process ends with this job."""
+    _indices[:] = indices
+    process.gpu_ids = _names(indices)
+
+
+def _names(indices: list[int]) -> list[int | str]:
+    return [_NODES_DEVICES[index] if index < len(_NODES_DEVICES) else index for index in indices]
+
+
+def save() -> bytes:
+    return array.array("I", _indices).tobytes()
+
+
+def keep(session: Session, saved: bytes) -> None:
+    """An actor's state may name its devices by the indices that they had. Call it before any user code."""
+    former = array.array("I", saved).tolist()
+    if not _indices or not former or former == _indices:
+        return
+    devices = Caller(session).keep_gpus(former)
+    own, others = devices[: len(former)], iter(devices[len(former) :])
+    use(own or _indices)
+    if own != former and max(former) < len(devices):
+        _indices[:] = former
+        _order[:] = [own[former.index(index)] if index in former else next(others) for index in range(len(devices))]
+
+
+def keep_from_history(session: Session) -> None:
+    if saved := _indices and Recorder.recall(_FIRST_INDICES):
+        keep(session, saved)
+    elif _indices:
+        Recorder.record(_FIRST_INDICES, save())
 
 
 def show() -> None:
     """Follows the program's `env_vars`, which may ask to see every device."""
     if process.gpu_ids and not os.environ.get(f"RAY_EXPERIMENTAL_NOSET_{_VARIABLE}"):
         os.environ[_VARIABLE] = ",".join(map(str, process.gpu_ids))
+    elif _order:
+        os.environ[_VARIABLE] = ",".join(map(str, _names(_order)))
+        process.gpu_ids = _names(_indices)
+
+
+def is_in_use() -> bool:
+    return bool(process.gpu_ids) or (are_present and _is_device_open())
 
 
 def note_call(run: Run, class_name: str, cure: Callable[[], str]) -> None:
@@ -40,5 +86,8 @@ def note_call(run: Run, class_name: str, cure: Callable[[], str]) -> None:
 
 def _is_device_open() -> bool:
     with unrecorded():
-        paths = [os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in os.listdir("/proc/self/fd")]
-    return any(path.startswith(_DEVICE_FILES) for path in paths)
+        for descriptor in os.listdir("/proc/self/fd"):
+            with contextlib.suppress(OSError):  # It has been closed since.
+                if os.readlink(f"/proc/self/fd/{descriptor}").startswith(_DEVICE_FILES):
+                    return True
+    return False

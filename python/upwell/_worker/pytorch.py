@@ -18,7 +18,9 @@ def restore(saved: Any) -> None:
     if saved is None:
         return
     torch, (gpus, dtype, is_grad_enabled, threads) = sys.modules["torch"], saved
-    torch.cuda.set_rng_state_all(gpus)
+    if gpus:
+        torch.cuda.init()  # Otherwise a seed that is waiting for that would replace these.
+        torch.cuda.set_rng_state_all(gpus[: torch.cuda.device_count()])
     torch.set_default_dtype(dtype)
     torch.set_grad_enabled(is_grad_enabled)
     torch.set_num_threads(threads)

@@ -87,7 +87,7 @@ class Worker:
                 if actor is None:
                     self._run(order)
                 else:
-                    if process.gpu_ids:
+                    if actor.uses_gpu:
                         gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
                     if actor.recovered and order.finished:
                         actor.note_replay()
@@ -113,6 +113,7 @@ class Worker:
 
     def _checkpoint(self, actor: HostedActor, order: Checkpoint) -> None:
         actor.look_for_shared_files()
+        actor.look_for_gpu()
         state = actor.save() if actor.uses_pickles() and self.snapshots.is_time_to_try_pickle() else None
         if state is not None:
             self.snapshots.stand_down()
@@ -206,10 +207,14 @@ class Worker:
                 actor.background.end_call()
             if actor.is_exiting:
                 raise ActorExit
+            if gpus.are_present and not actor.uses_gpu:
+                actor.look_for_gpu()
             is_due = (
                 actor.is_due_at_birth(run) if kind == "constructor" else made.has_news and actor.look_for_shared_files()
             )
             is_due = is_due or actor.settings.checkpoint == "every_call"
+            if actor.uses_gpu and not is_due:
+                is_due = actor.is_due_for_gpu(run)
             if actor.watch is not None and not is_due:
                 is_due = actor.watch.is_due()
             if _is_worth_a_look():
@@ -235,6 +240,7 @@ class Worker:
     def _construct(self, run: Run, args: Incoming, needed: list[Incoming], failed: Incoming | None) -> None:
         if failed is not None:
             self._session.exit(f"its constructor could not be run: {_errors.exception_of(failed)}")
+        gpus.keep_from_history(self._session)
         actor = self._become_actor(run, adopt(run.code_id), run.code())
         if run.finished:
             actor.note_replay()
@@ -251,6 +257,7 @@ class Worker:
             if restoring.is_image(checkpoint):
                 self._origin.close()
                 restoring.restore(self._session, self.snapshots.capturer, order, checkpoint, self._past_turns)
+            gpus.keep(self._session, checkpoints.gpus_of(checkpoint))
             code = checkpoints.code_of(checkpoint)
             (payload,) = self._session.get([code], None)
             actor = self._become_actor(order, code, payload)

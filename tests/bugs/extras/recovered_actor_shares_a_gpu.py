@@ -1,4 +1,4 @@
-# Bug G5: open.
+# Bug G5: fixed.
 """Each actor asks once which GPU is its own. One is recovered after its node's death, and is given another index
 than the one that it uses, so two actors compute on one device. Each should have a device to itself."""
 

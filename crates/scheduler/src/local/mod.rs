@@ -115,6 +115,13 @@ impl Local {
         self.gpus.of(job)
     }
 
+    /// Gives a job these devices for its own, if they have room. Returns all of the node's, and first the job's.
+    pub fn exchange_gpus(&mut self, job: TaskId, wanted: &[u32]) -> Vec<u32> {
+        self.gpus.exchange(job, wanted);
+        let own = self.gpus.of(job);
+        own.iter().copied().chain(self.gpus.devices().filter(|device| !own.contains(device))).collect()
+    }
+
     pub fn push(
         &mut self,
         now: Time,

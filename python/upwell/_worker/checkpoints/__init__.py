@@ -35,6 +35,10 @@ def code_of(checkpoint: Any) -> ObjectRef[Any]:
     return adopt(bytes(checkpoint[2][0]))
 
 
+def gpus_of(checkpoint: Any) -> bytes:
+    return bytes(checkpoint[2][1])
+
+
 def blames_native_code(error: Exception) -> bool:
     return isinstance(error, HiddenStateError) and not error.variable
 

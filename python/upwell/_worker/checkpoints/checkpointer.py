@@ -14,6 +14,7 @@ from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import ObjectRef, adopt, digest
+from upwell._worker import gpus
 from upwell._worker.checkpoints import ambient, caches, instances, origins, replies, scopes, sets, trust
 from upwell._worker.checkpoints.arrays import SharedMemory
 from upwell._worker.checkpoints.dependencies import Dependencies
@@ -130,7 +131,7 @@ class Checkpointer:
         preface = pickle.dumps(
             (tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler), self._dependencies.findings())
         )
-        return tag, pieces, [self._code._id, preface, *buffers], [self._code, *refs]
+        return tag, pieces, [self._code._id, gpus.save(), preface, *buffers], [self._code, *refs]
 
     def watch(self, instance: Any) -> replies.Watch | None:
         """Follows each `save` or `load`."""
@@ -240,7 +241,7 @@ class Checkpointer:
 
     def load(self, checkpoint: Any) -> Any:
         """Puts everything outside the instance back, and returns the state that was given to `save`."""
-        _, stream, (_, preface, *buffers), _ = checkpoint
+        _, stream, (_, _, preface, *buffers), _ = checkpoint
         groundwork, hashing, findings = pickle.loads(preface)
         self._dependencies.remember(findings)
         ambient.Groundwork(*groundwork).lay()

@@ -34,7 +34,7 @@ from upwell._worker.checkpoints import (
     trust,
 )
 from upwell._worker.checkpoints.instances import Way
-from upwell._worker.checkpoints.tensors import Tensors
+from upwell._worker.checkpoints.tensors import Tensors, reduce_stream
 
 Reducer = Callable[[Any], Any]
 
@@ -265,6 +265,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return arrays.reduce_record, False
     if issubclass(kind, _class("torch", "Tensor")):
         return "_reduce_tensor", False
+    if kind is _class("torch.cuda", "Stream"):
+        return reduce_stream, False
     if origins.package_of(kind.__module__) == "mujoco" and kind.__name__ in ("MjData", "MjModel"):
         return "_note_holder", False
     way, is_a_librarys = instances.way_for(kind), not origins.is_users(kind)

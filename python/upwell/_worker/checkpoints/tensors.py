@@ -22,6 +22,7 @@ class Tensors:
         self._shared = shared
         self._torch = sys.modules["torch"]
         self._memory: dict[int, Any] = {}
+        self._synchronised: set[Any] = set()
 
     def reduce(self, obj: Any) -> Any:
         torch = self._torch
@@ -42,12 +43,23 @@ class Tensors:
     def _memory_of(self, tensor: Any) -> Reduced:
         storage = tensor.untyped_storage()
         if storage._cdata not in self._memory:
+            if tensor.is_cuda and tensor.device not in self._synchronised:
+                self._torch.cuda.synchronize(tensor.device)  # Another stream may still be writing to it.
+                self._synchronised.add(tensor.device)
             whole = self._torch.empty(0, dtype=self._torch.uint8, device=tensor.device).set_(storage)
             data = whole.cpu().numpy()
             is_shared = self._shared is not None and self._shared.reduce(data) is not NotImplemented
             reduced = (_shared_memory, (data,)) if is_shared else (_memory, (data, str(tensor.device)))
             self._memory[storage._cdata] = Reduced(reduced), storage
         return self._memory[storage._cdata][0]  # type: ignore[no-any-return]
+
+
+def reduce_stream(stream: Any) -> Any:
+    """It is only a queue of work, and that is waited for before any tensor is read."""
+    cuda = sys.modules["torch"].cuda
+    if stream == cuda.default_stream(stream.device):
+        return cuda.default_stream, (stream.device,)
+    return cuda.Stream, (stream.device, stream.priority)
 
 
 def _graph_of(last: Any) -> Iterator[Any]:

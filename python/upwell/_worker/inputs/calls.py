@@ -25,14 +25,14 @@ class CallInputs:
         self._class_name = class_name
         self._save = save
         self.native_reads = NativeReads()
-        self._state_bytes = 0
+        self.state_bytes = 0
 
     def note_checkpoint(self, checkpoint: Any) -> None:
         _, pieces, buffers, _ = checkpoint
-        self._state_bytes = sum(memoryview(part).nbytes for part in (*pieces, *buffers))
+        self.state_bytes = sum(memoryview(part).nbytes for part in (*pieces, *buffers))
 
     def note_size(self, least_bytes: int) -> None:
-        self._state_bytes = max(self._state_bytes, least_bytes)
+        self.state_bytes = max(self.state_bytes, least_bytes)
 
     def end_call(self, run: Run, is_saved_anyway: bool) -> Outgoing | None:
         """Call it if `Recorder.is_worth_a_look()`."""
@@ -49,7 +49,7 @@ class CallInputs:
         if is_saved_anyway:
             return None
         tape_bytes, has_gap = usage or (0, False)
-        is_cheaper = tape_bytes > max(_SMALL_TAPE_BYTES, self._state_bytes)
+        is_cheaper = tape_bytes > max(_SMALL_TAPE_BYTES, self.state_bytes)
         is_due = self.is_saveable and (is_cheaper or has_gap or is_unrecorded)
         checkpoint = self._save() if is_due else None
         if checkpoint is None and is_unrecorded:
@@ -57,7 +57,7 @@ class CallInputs:
         return checkpoint
 
     def cure_for_replays(self) -> str:
-        if not self._state_bytes:  # The end of its constructor was a chance to have one.
+        if not self.state_bytes:  # The end of its constructor was a chance to have one.
             return "It has never been checkpointed: give it __upwell_save__ and __upwell_restore__ methods."
         return 'To avoid such replays, give it checkpoint="every_call", unless you were told that it cannot have one.'
 

@@ -8,6 +8,8 @@ import sys
 from types import SimpleNamespace
 from typing import Any
 
+from upwell._recording import unrecorded
+from upwell._worker import gpus
 from upwell._worker.inputs import entropy, sites
 from upwell._worker.randomness.streams import Generator, Stream
 
@@ -99,6 +101,13 @@ class TorchGenerator(Generator):
 
     def set_state(self, state: Any) -> None:
         self.instance.set_state(state)
+        if gpus.are_present and not self._torch.cuda.is_initialized():
+            self._seed_gpus()
+
+    def _seed_gpus(self) -> None:
+        """As `torch.manual_seed` does. It takes effect when CUDA is first used."""
+        with unrecorded():  # It notes a traceback.
+            self._torch.cuda.manual_seed_all(self.instance.initial_seed())
 
     def set_seed(self, seed: bytes) -> None:
         """`manual_seed` uses 32 bits, so among a hundred thousand tasks two would draw the same numbers."""
@@ -106,6 +115,9 @@ class TorchGenerator(Generator):
         head = self._HEAD.pack(self._MARK | int.from_bytes(words[-5:], "little"), 1, 1, 0)
         state = bytearray((head + words).ljust(self._state_bytes, b"\0"))
         self.set_state(self._torch.frombuffer(state, dtype=self._torch.uint8))
+        if self._torch.cuda.is_initialized():
+            self._seed_gpus()
 
     def is_chosen(self) -> bool:
-        return bool(self.instance.initial_seed() >> 40 != self._MARK >> 40)
+        generators = self.instance, *self._torch.cuda.default_generators
+        return any(each.initial_seed() >> 40 != self._MARK >> 40 for each in generators)

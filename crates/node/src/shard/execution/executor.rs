@@ -158,6 +158,11 @@ impl Executor {
         self.hosts.get_mut(self.hosted_by.get(&worker)?)
     }
 
+    /// Returns all of the node's GPUs, and first those that this worker's actor then has.
+    pub fn keep_gpus(&mut self, worker: SessionId, former: &[u32]) -> Vec<u32> {
+        self.hosted_by.get(&worker).map_or_else(Vec::new, |actor| self.staffing.local.exchange_gpus(*actor, former))
+    }
+
     /// Starts all that can start.
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
         while let Some(&(_, job)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {

@@ -195,6 +195,10 @@ impl Desk<'_> {
             }
             Op::Abandon(number) => self.reads.close(self.ledger, self.executor, ReadId { number, ..id }),
             Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id), None, Vec::new()),
+            Op::KeepGpus(former) => {
+                let indices = self.executor.keep_gpus(id.session, &former);
+                cx.reply(id.session, Reply::Ready { number: id.number, indices });
+            }
             Op::IsCall(task) => {
                 let indices = Vec::from_iter(self.ledger.tables().is_call(task).then_some(0));
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });

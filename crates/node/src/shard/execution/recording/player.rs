@@ -130,7 +130,9 @@ impl Player {
                 let is_choice = count < objects.len() || timeout.is_some() || until_error;
                 self.wait(number, within.filter(|_| is_choice), &objects, count, until_error);
             }
-            Op::AwaitRoom { .. } | Op::IsCall(_) => self.reply(Reply::Ready { number, indices: Vec::new() }),
+            Op::AwaitRoom { .. } | Op::IsCall(_) | Op::KeepGpus(_) => {
+                self.reply(Reply::Ready { number, indices: Vec::new() })
+            }
             Op::Describe => self.reply(Reply::Cluster { number, nodes: Vec::new() }),
             Op::Branch(branch) => self.cursor(within).into_iter().for_each(|cursor| cursor.branch = branch),
             Op::Finish(finish) => within.into_iter().for_each(|task| self.finish(task, finish.clone())),

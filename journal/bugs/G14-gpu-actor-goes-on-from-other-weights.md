@@ -1,0 +1,18 @@
+# G14: an actor with a GPU went on from other weights than it had acknowledged
+
+**How it showed.** It was a documented limit: after a death such an actor replayed its calls, and went on with a warning if they differed.
+
+**Cause.** A GPU adds in no fixed order, so a replay is not exact. PyTorch seeds its generators on a GPU from entropy that was not recorded.
+And an actor that used a GPU without reserving it, or that kept a `torch.cuda.Stream`, had no checkpoint.
+
+**Fix.** An actor that has reserved a GPU, or has a GPU's device open, is pickled with every reply, so no finished call is run again. The generators on the GPU are seeded with the CPU's, from the record.
+A stream is pickled as a new one, after its work has been waited for. `checkpoint="pickle"` chooses replays instead, and a state of over 64 MB is named in a warning that says so.
+
+**Tests.** `test_no_call_of_an_actor_with_a_gpu_is_left_to_a_replay` and the test after it, in `tests/test_gpus.py`. They need no GPU.
+
+**Cost.** Each call waits for a copy of the whole state. On a machine that has a GPU, each call of any other actor also lists its process's descriptors.
+
+## Still open
+
+An actor whose calls overlap, or that cannot be pickled, is still replayed (`tests/bugs/extras/async_gpu_actor_is_replayed.py`). The first can be pickled only when none of its calls is running.
+To hold each reply until then would hang calls that wait for one another's callers. What is left to try is to send a pickle with those replies that do end in such a lull.
