@@ -4,12 +4,13 @@
 
 **Cause.** The parent gave the loan back while the child still mapped the store.
 
-**Fix.** At a fork, what is on loan stays so until a pipe that the child inherits is closed, which its end or an `exec` does.
+**Fix.** Before a fork, and when a connection ends, the client takes a read lock on each part of the shared memory that it has on loan. The
+locks belong to a mapping that a child inherits, so they last until it ends or execs. The node looks for one before it uses any memory again.
 
-**Tests.** `tests/bugs/calls/array_changes_under_forked_child.py`.
+**Tried first.** The parent kept its loans until a pipe that the child inherited was closed. That missed a child that outlived its
+parent, and one that closed all descriptors, as a daemon does.
 
-**Cost.** A long-lived child keeps all that was on loan at its fork in the store's memory.
+**Tests.** `tests/bugs/calls/array_changes_under_forked_child.py`, `array_changes_under_orphaned_child.py`, and the arena's own.
 
-Still open: the node takes back all loans when the parent ends, so a child that outlives its parent on a shared node is not
-covered. Nor is one that closes descriptors which it did not open. Such a child may read another value's bytes, with no error, so give it a
-copy. `tests/bugs/calls/array_changes_under_orphaned_child.py` shows it.
+**Cost.** A long-lived child keeps all that was on loan at its fork in the store's memory. One more system call for each blob that is
+freed. Not measured.

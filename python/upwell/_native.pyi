@@ -633,8 +633,8 @@ class Session:
     def put_code(self, payload: Outgoing) -> ObjectRef[Any]:
         """Puts on the lease, whatever the current step, and does not wait: what uses it comes later in the log."""
 
-    def lend_to_child(self) -> int | None:
-        """Call before a fork. What is on loan now stays so until every copy of this descriptor is closed."""
+    def lend_to_child(self) -> object:
+        """Call before a fork. What is on loan now stays so for as long as any process has what this returns."""
 
     def begin_batch(self) -> None:
         """Until the matching `end_batch`, this thread's submissions and puts stream out without awaiting a save."""

@@ -152,11 +152,12 @@ def _attach() -> Attachment:
 
 
 class _Forking(threading.local):
-    loans: int | None = None
-    """A descriptor. While the child has it, the arrays that it inherits stay where they are in the node's memory."""
+    loans: object = None
+    """While the child has this, the arrays that it inherits stay where they are in the node's memory."""
 
 
 _forking = _Forking()
+_inherited: list[object] = []
 
 
 def _before_fork() -> None:
@@ -165,15 +166,13 @@ def _before_fork() -> None:
 
 
 def _after_fork() -> None:
-    loans, _forking.loans = _forking.loans, None
-    if loans is not None:
-        os.close(loans)
+    _forking.loans = None
 
 
 def _forget_parent() -> None:
     if attachment := thread.attachment or process.attachment:
         process.parents = process.address or f"unix:{os.environ.get('UPWELL_SOCKET')}", attachment.program
-    _forking.loans = None
+    _inherited.append(_forking.loans)
     process.forget()
     vars(thread).clear()
 

@@ -1,7 +1,6 @@
 //! What drivers and workers can both ask for.
 
 use std::collections::BTreeSet;
-use std::os::fd::OwnedFd;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use upwell_link::Address;
+use upwell_link::bequest::Bequest;
 use upwell_protocol::session::{NodeReport, Notice, Op, Warning};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{
@@ -386,8 +386,8 @@ impl Session {
         self.lease.share(object)
     }
 
-    /// Call before a fork. The child is to keep the descriptor, if there is one, and the parent is to close it.
-    pub fn lend_to_child(&self) -> Result<Option<OwnedFd>, Error> {
+    /// Call before a fork. The child is to keep this, and the parent is to drop it.
+    pub fn lend_to_child(&self) -> Result<Option<Bequest>, Error> {
         let memory = self.author.exchange.lock()?.memory();
         Ok(memory.map(|memory| memory.lend_to_child()).transpose()?.flatten())
     }

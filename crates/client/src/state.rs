@@ -145,11 +145,6 @@ impl State {
         }
     }
 
-    /// All that this process may have loans from.
-    pub fn memories(&self) -> impl Iterator<Item = Arc<Memory>> {
-        self.memory().into_iter().chain(self.former_memories.iter().filter_map(Weak::upgrade))
-    }
-
     pub fn memory(&self) -> Option<Arc<Memory>> {
         self.connection.as_ref()?.memory.clone()
     }
@@ -314,6 +309,7 @@ impl State {
         if self.session.role != Role::RoamingDriver {
             return self.end(Ending::NodeGone(reason.to_owned()));
         }
+        self.memory().inspect(|memory| memory.lend_to_all_children());
         self.forsaken = self.connection.take().or(self.forsaken.take());
         self.allocations.clear();
         self.wake_everyone();
@@ -340,6 +336,7 @@ impl State {
 
     pub fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
+        self.memory().inspect(|memory| memory.lend_to_all_children());
         (self.connection, self.forsaken) = (None, None);
         self.wake_everyone();
     }

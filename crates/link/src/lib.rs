@@ -1,6 +1,7 @@
 //! How two processes find each other, prove that they belong together, and mark where one frame ends. Also
 //! how each gets a core when the other wakes it.
 
+pub mod bequest;
 pub mod blob;
 pub mod boot;
 pub mod cores;

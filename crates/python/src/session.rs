@@ -1,11 +1,10 @@
 //! A process's one session, as a driver or as a worker.
 
-use std::os::fd::{IntoRawFd, RawFd};
 use std::{env, sync::Arc};
 
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
-use pyo3::types::{PyBytes, PyDict, PyList};
+use pyo3::types::{PyBytes, PyCapsule, PyDict, PyList};
 use pyo3::{IntoPyObjectExt, prelude::*};
 use upwell_client::{self as client, Error, Outgoing, RECONNECT_TIMEOUT, Worker};
 use upwell_protocol::session::{NodeReport, Warning};
@@ -132,8 +131,8 @@ impl Session {
         self.client.put_code(&self.host(py), &self.source(payload)?.outgoing()).map(ObjectRef).or_raise()
     }
 
-    fn lend_to_child(&self) -> PyResult<Option<RawFd>> {
-        Ok(self.client.lend_to_child().or_raise()?.map(IntoRawFd::into_raw_fd))
+    fn lend_to_child<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyCapsule>> {
+        PyCapsule::new_with_value(py, self.client.lend_to_child().or_raise()?, c"upwell.loans")
     }
 
     fn begin_batch(&self) {

@@ -3,11 +3,12 @@
 use std::collections::hash_map::Entry;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
+use upwell_link::bequest::Bequest;
 use upwell_protocol::{BlobId, Map, Set};
 
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
@@ -15,8 +16,6 @@ use crate::threads::fork::{Birthplace, Uninherited};
 
 /// The most pieces that Linux takes in one write.
 const PIECES_PER_WRITE: usize = 1024;
-/// How often to look whether a child has ended, while only it has some loan.
-const FORK_TICK: Duration = Duration::from_millis(250);
 
 /// Mapped read-only, so that no stray write of a user's can change a value. It lives as long as any loan does.
 pub struct Memory {
@@ -36,8 +35,7 @@ struct Loans {
     returns: Vec<BlobId>,
     /// An image is being written that has these in it, so they are not given back yet.
     pinned: Set<BlobId>,
-    /// Nor are those that a forked child may still read. Each child has the other end of a pipe, until it ends or execs.
-    forks: Vec<(OwnedFd, Set<BlobId>)>,
+    bequest: Option<Bequest>,
 }
 
 impl Memory {
@@ -70,32 +68,21 @@ impl Memory {
     }
 
     pub fn returns(&self) -> Vec<BlobId> {
-        let Loans { returns, pinned, forks, .. } = &mut *self.loans.lock();
-        if !returns.is_empty() {
-            forks.retain(|(pipe, _)| is_open(pipe));
-        }
-        let is_inherited = |blob: &BlobId| forks.iter().any(|(_, blobs)| blobs.contains(blob));
-        if returns.iter().any(is_inherited) {
-            self.alarm.ring_within(FORK_TICK);
-        }
-        returns.extract_if(.., |blob| !pinned.contains(blob) && !is_inherited(blob)).collect()
+        let Loans { returns, pinned, .. } = &mut *self.loans.lock();
+        returns.extract_if(.., |blob| !pinned.contains(blob)).collect()
     }
 
-    /// Keeps what is on loan now, if anything is, for as long as any process has the descriptor that this returns.
-    pub fn lend_to_child(&self) -> io::Result<Option<OwnedFd>> {
-        let Loans { open, forks, .. } = &mut *self.loans.lock();
-        forks.retain(|(pipe, _)| is_open(pipe));
-        if open.is_empty() {
-            return Ok(None);
-        }
-        let (ours, theirs) = io::pipe()?;
-        rustix::io::ioctl_fionbio(&ours, true)?;
-        forks.push((ours.into(), open.keys().map(|(blob, _)| *blob).collect()));
-        Ok(Some(theirs.into()))
+    /// Keeps what is on loan now, if anything is, for as long as any process has what this returns.
+    pub fn lend_to_child(&self) -> io::Result<Option<Bequest>> {
+        let loans = self.loans.lock();
+        let parts: Vec<_> = loans.open.keys().map(|(_, range)| range.start as u64..range.end as u64).collect();
+        (!parts.is_empty()).then(|| Bequest::new(self.file.as_fd(), parts)).transpose()
     }
 
-    pub fn pipes_to_children(&self) -> Vec<RawFd> {
-        self.loans.lock().forks.iter().map(|(pipe, _)| pipe.as_raw_fd()).collect()
+    /// The connection is ending, so nothing will ask this on behalf of a later fork.
+    pub fn lend_to_all_children(&self) {
+        let bequest = self.lend_to_child().ok().flatten();
+        self.loans.lock().bequest = bequest;
     }
 
     /// Each loan that the node has yet to be given back.
@@ -121,10 +108,6 @@ impl Memory {
     pub fn descriptors(&self) -> [RawFd; 2] {
         [self.socket.as_fd().as_raw_fd(), self.file.as_raw_fd()]
     }
-}
-
-fn is_open(pipe: &OwnedFd) -> bool {
-    rustix::io::read(pipe, &mut [0]) != Ok(0)
 }
 
 struct Loan {

@@ -167,7 +167,6 @@ impl Capturer<'_> {
         descriptors.extend(state.former_memories.iter().filter_map(|it| it.upgrade()).flat_map(|it| it.descriptors()));
         let (connection, memory) = local(&state);
         descriptors.extend(connection.descriptors());
-        descriptors.extend(state.memories().flat_map(|memory| memory.pipes_to_children()));
         Ok(Holdings { refs: self.0.lease.all_refs(), descriptors, ranges: memory.pin(), memory })
     }
 

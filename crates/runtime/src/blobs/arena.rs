@@ -8,6 +8,7 @@ use std::{io, slice, thread, time::Duration};
 use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use offset_allocator::{Allocation, Allocator, ext::min_allocator_size};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, ftruncate, memfd_create};
+use upwell_link::bequest::is_bequeathed;
 use upwell_protocol::INLINE_LIMIT_BYTES;
 
 use super::pages::{Pages, STRETCH_BYTES};
@@ -27,6 +28,8 @@ pub struct Arena {
     /// It takes the smallest hole that fits, so pages that have been touched are used again before fresh ones.
     allocator: Mutex<Allocator>,
     pages: Mutex<Pages>,
+    /// Freed, but for a forked child that may still read them.
+    bequeathed: Mutex<Vec<(Allocation, Range<u64>)>>,
 }
 
 impl Arena {
@@ -38,7 +41,7 @@ impl Arena {
         let map = MmapOptions::new().map_raw(&memory)?;
         let blobs = (2 * (size_bytes / INLINE_LIMIT_BYTES as u64)).clamp(BLOBS_FLOOR, BLOBS_LIMIT);
         let allocator = Mutex::new(Allocator::with_max_allocs(units as u32, blobs as u32));
-        Ok(Arc::new(Arena { memory, map, allocator, pages: Mutex::default() }))
+        Ok(Arc::new(Arena { memory, map, allocator, pages: Mutex::default(), bequeathed: Mutex::default() }))
     }
 
     /// Whether a blob of this size would fit if the arena were empty.
@@ -55,11 +58,26 @@ impl Arena {
     }
 
     pub fn has_spare_pages(&self) -> bool {
-        self.pages.lock().unwrap().has_spare()
+        self.pages.lock().unwrap().has_spare() || !self.bequeathed.lock().unwrap().is_empty()
+    }
+
+    /// Blocks to take back what children have done with.
+    pub fn reclaim(&self) {
+        let bequeathed = std::mem::take(&mut *self.bequeathed.lock().unwrap());
+        bequeathed.into_iter().for_each(|(allocation, span)| self.free(allocation, span));
+    }
+
+    fn free(&self, allocation: Allocation, span: Range<u64>) {
+        if is_bequeathed(self.as_fd(), span.clone()) {
+            return self.bequeathed.lock().unwrap().push((allocation, span));
+        }
+        self.pages.lock().unwrap().vacate(span);
+        self.allocator.lock().unwrap().free(allocation);
     }
 
     /// Blocks to give the operating system the pages that nothing has used since the last call.
     pub fn trim(&self, is_allowed: impl Fn() -> bool) {
+        self.reclaim();
         let stale = self.pages.lock().unwrap().begin_round();
         for number in stale {
             // Under the lock, or a new blob could be written there first.
@@ -115,8 +133,7 @@ impl Extent {
 
 impl Drop for Extent {
     fn drop(&mut self) {
-        self.arena.pages.lock().unwrap().vacate(self.span());
-        self.arena.allocator.lock().unwrap().free(self.allocation);
+        self.arena.free(self.allocation, self.span());
     }
 }
 
@@ -170,6 +187,22 @@ mod tests {
         drop(first);
         assert_eq!(arena.allocate(100_001).unwrap().offset(), hole);
         assert!(arena.allocate(u64::MAX).is_none());
+    }
+
+    #[test]
+    fn what_a_child_may_read_is_used_again_only_when_it_has_gone() {
+        let arena = Arena::new(1 << 20).unwrap();
+        let blob = arena.allocate(600_000).unwrap();
+        let part = blob.offset().map(|start| start..start + 600_000);
+        let bequest = upwell_link::bequest::Bequest::new(arena.as_fd(), Vec::from_iter(part)).unwrap();
+        drop(blob);
+        arena.reclaim();
+        assert!(arena.allocate(600_000).is_none());
+        drop(bequest);
+        // Another test's child has the mapping too, until it execs.
+        while arena.allocate(600_000).is_none() {
+            arena.reclaim();
+        }
     }
 
     #[test]

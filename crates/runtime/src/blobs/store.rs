@@ -137,6 +137,7 @@ impl Store {
         if let Some(buffer) = self.arena.allocate(size_bytes) {
             return Some(buffer);
         }
+        self.arena.reclaim();
         let mut evictor = self.evictor.lock().unwrap();
         let mut sorted = false;
         while !self.is_closed() {
