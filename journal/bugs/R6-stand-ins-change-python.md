@@ -10,6 +10,20 @@
 
 **Tests.** In `tests/bugs/reruns`: `clock_compared_with_array.py`, `imap_unordered_is_ordered.py` and `stand_ins_raise_in_plain_code.py`.
 
+**Python's own tests** of the patched modules were then run inside a task: about 9,000, in 65 modules. `tests/test_standard_library.py` keeps
+the quick ones. They found these:
+
+| What | Fix |
+|---|---|
+| `now()` of a subclass of `datetime` skipped its constructor, and called its `replace` | It is made as Python makes it |
+| A temporary file's name had 16 random characters | It has 8, and one that is taken is passed over |
+| `DirEntry.is_file()` said what a link had led to when its folder was listed | It looks when it is asked |
+| `_thread.interrupt_main()` did nothing, and a task's own SIGINT ended its worker | Each raises `KeyboardInterrupt` (`task_interrupts_itself.py`) |
+
+These still differ, and no program is known to depend on them: a mock of `random.Random.random` or `os.open` is not seen by the stand-ins; a `DirEntry` can be
+pickled, and an unclosed `scandir` gives no warning; a connection's `type()` is a subclass of `sqlite3.Connection`; `as_completed` keeps its last future
+until the next; a timer's debugging traceback has one more frame; and SIGINT's handler reads as `SIG_DFL`, so that one from outside ends a worker.
+
 Each branch's clock was at first estimated apart, so a coroutine or a thread was shown an earlier time than another had just seen. A reading is now
 estimated only if nobody else in the process has had a recorded one since the last: `clock_goes_back_between_coroutines.py`.
 

@@ -5,21 +5,26 @@ Faults, and exits by C, are seen to natively. These are the ways out that pass b
 
 from __future__ import annotations
 
+import _thread
 import functools
 import os
 import posix
 import signal
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from upwell._native import Performer
 
 _HARMLESS = {0, signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT}
 _STOPS = {signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
+_OWN_INTERRUPT = signal.SIGRTMIN + 5
+"""A SIGINT from outside ends a worker. One that its own code sends raises `KeyboardInterrupt`, as anywhere else."""
 
 
 def install() -> None:
     """Before any other stand-in, so that these see the PIDs that the kernel does."""
     real_exit, real_kill, real_raise, getpid = os._exit, os.kill, signal.raise_signal, os.getpid
+    real_interrupt = _thread.interrupt_main
+    signal.signal(_OWN_INTERRUPT, signal.default_int_handler)
 
     @functools.wraps(real_exit)
     def exit_now(status: int) -> NoReturn:
@@ -28,21 +33,30 @@ def install() -> None:
 
     @functools.wraps(real_kill)
     def kill(pid: int, number: int, /) -> None:
-        if pid == getpid() and _is_fatal(number):
+        if pid == getpid() and _is_fatal(number := _to_oneself(number)):
             Performer.say_last_words()
         real_kill(pid, number)
 
     @functools.wraps(real_raise)
     def raise_signal(number: int, /) -> None:
-        if _is_fatal(number):
+        if _is_fatal(number := _to_oneself(number)):
             Performer.say_last_words()
         real_raise(number)
+
+    @functools.wraps(real_interrupt)
+    def interrupt_main(number: int = signal.SIGINT, /) -> None:
+        real_interrupt(_to_oneself(number))
 
     # A function is pickled by the name of the module that defines it.
     for module in os, posix:
         vars(module).update(_exit=exit_now, kill=kill)
     raise_signal.__module__ = signal.__name__
     vars(signal).update(raise_signal=raise_signal)
+    vars(_thread).update(interrupt_main=interrupt_main)
+
+
+def _to_oneself(number: int) -> Any:
+    return _OWN_INTERRUPT if number == signal.SIGINT and signal.getsignal(number) == signal.SIG_DFL else number
 
 
 def _is_fatal(number: int) -> bool:

@@ -118,15 +118,18 @@ def _record_datetime() -> None:
     real = dict(methods)
 
     def present(cls: Any, frame: FrameType | None, zone: Any) -> Any:
-        seconds, rest_ns = divmod(Recorder.wall_ns(sites.at(frame, "now", depth=1)), _NS_PER_S)
-        return cls.fromtimestamp(seconds, zone).replace(microsecond=rest_ns // 1000)
+        """As Python's own, it calls a subclass's constructor, and none of its other methods."""
+        microseconds = Recorder.wall_ns(sites.at(frame, "now", depth=1)) // 1000
+        return real["fromtimestamp"](cls, microseconds / 1e6, zone)
 
     def now(cls: Any, tz: Any = None) -> Any:
         return present(cls, frame, tz) if (frame := sites.caller()) else real["now"](cls, tz)
 
     def utcnow(cls: Any) -> Any:
-        frame = sites.caller()
-        return present(cls, frame, datetime.timezone.utc).replace(tzinfo=None) if frame else real["utcnow"](cls)
+        if not (frame := sites.caller()):
+            return real["utcnow"](cls)
+        moment = present(datetime.datetime, frame, datetime.timezone.utc)
+        return cls(*moment.timetuple()[:6], moment.microsecond, None)
 
     for method in now, utcnow:
         methods[method.__name__] = _ClassMethod(method, real[method.__name__])

@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import builtins
 import contextlib
+import errno
 import fcntl
 import functools
 import io
+import itertools
 import os
 import sys
 from os import fstat, getpid
@@ -206,9 +208,16 @@ def _record_temporary_files(tempfile: Any) -> None:
 
     def begin(frame: FrameType, folder: Any, prefix: Any, suffix: Any, kind: Any) -> tuple[Request, Any]:
         site = sites.at(frame, "temporary", outside.describe((prefix, suffix)))
-        name = draw_name(tempfile._get_candidate_names()) + draw_name(tempfile._get_candidate_names())
-        fresh = os.path.join(os.path.abspath(folder), prefix + (os.fsencode(name) if kind is bytes else name) + suffix)
-        path = replayed(site, lambda: fresh)
+
+        @unrecorded()
+        def unused() -> Any:
+            for name in itertools.islice(tempfile._get_candidate_names(), tempfile.TMP_MAX):
+                name = prefix + (os.fsencode(name) if kind is bytes else name) + suffix
+                if not os.path.lexists(path := os.path.join(os.path.abspath(folder), name)):
+                    return path
+            raise FileExistsError(errno.EEXIST, "No usable temporary name found")
+
+        path = replayed(site, unused)
         if not (request := Request(site_of(site, path))).is_logged:
             request.begin()
         return request, path

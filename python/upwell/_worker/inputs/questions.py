@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import os
+import stat
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
@@ -99,10 +100,6 @@ class _Entry:
     @staticmethod
     def describe(entry: Any) -> tuple[Any, ...]:
         kinds = [entry.is_symlink(), entry.is_dir(follow_symlinks=False), entry.is_file(follow_symlinks=False)]
-        try:
-            kinds += entry.is_dir(), entry.is_file()
-        except OSError:  # A link that loops, or leads where it may not look.
-            kinds += False, False
         return entry.name, entry.path, entry.inode(), bytes(kinds)
 
     def __init__(self, name: Any, path: Any, inode: int, kinds: bytes) -> None:
@@ -123,10 +120,16 @@ class _Entry:
         return bool(self._kinds[0])
 
     def is_dir(self, *, follow_symlinks: bool = True) -> bool:
-        return bool(self._kinds[3 if follow_symlinks else 1])
+        return self._leads_to(stat.S_ISDIR) if follow_symlinks and self.is_symlink() else bool(self._kinds[1])
 
     def is_file(self, *, follow_symlinks: bool = True) -> bool:
-        return bool(self._kinds[4 if follow_symlinks else 2])
+        return self._leads_to(stat.S_ISREG) if follow_symlinks and self.is_symlink() else bool(self._kinds[2])
+
+    def _leads_to(self, is_kind: Callable[[int], bool]) -> bool:
+        try:
+            return is_kind(self.stat().st_mode)
+        except FileNotFoundError:
+            return False
 
     def is_junction(self) -> bool:
         return False

@@ -1,0 +1,60 @@
+"""Runs Python's own tests of the modules that a worker patches, inside a task."""
+
+import importlib
+import io
+import os
+import unittest
+
+import pytest
+
+import upwell
+
+# Each module, with the tests that are left out. journal/bugs/R6 says why.
+MODULES = {
+    "asyncio.test_futures": [],
+    "asyncio.test_timeouts": [],
+    "asyncio.test_waitfor": [],
+    "datetime": [],
+    "fcntl": [],
+    "fileio": [],
+    "glob": [],
+    "hash": [],
+    "httplib": [],
+    "mmap": [],
+    "os": ["test_unpickable", "test_resource_warning"],
+    "pathlib": [],
+    "random": ["test_gammavariate_alpha"],
+    "set": [],
+    "shutil": [],
+    "sqlite3": ["test_database_keyword"],
+    "tempfile": ["test_unexpected_error"],
+    "uuid": [],
+}
+
+
+def cases_in(suite):
+    for member in suite:
+        yield from cases_in(member) if isinstance(member, unittest.TestSuite) else [member]
+
+
+def failures_in(module, left_out, folder):
+    os.chdir(folder)
+    importlib.import_module("test.support").use_resources = []
+    suite = unittest.defaultTestLoader.loadTestsFromName(f"test.test_{module}")
+    cases = [case for case in cases_in(suite) if not any(name in case.id() for name in left_out)]
+    result = unittest.TextTestRunner(io.StringIO()).run(unittest.TestSuite(cases))
+    assert result.testsRun
+    return [report for _, report in result.failures + result.errors]
+
+
+@pytest.fixture(scope="module")
+def node():
+    pytest.importorskip("test.test_os", reason="this Python was installed without its tests")
+    with upwell.init(num_cpus=1, log_to_driver=False):
+        yield
+
+
+@pytest.mark.parametrize("module", MODULES)
+def test_a_patched_module_passes_its_own_tests(node, module, tmp_path):
+    task = upwell.remote(max_calls=1, max_retries=0)(failures_in)
+    assert upwell.get(task.remote(module, MODULES[module], tmp_path)) == []
