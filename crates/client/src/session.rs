@@ -288,7 +288,10 @@ impl Session {
 
     pub fn describe(&self, host: &impl Host) -> Result<Vec<NodeReport>, Error> {
         match self.ask(host, Op::Describe)? {
-            Some(Answer::Cluster(nodes)) => Ok(nodes),
+            Some(Answer::Cluster { nodes, shards }) => {
+                self.shards.lock().extend(shards);
+                Ok(nodes)
+            }
             _ => Err(breach("did not describe the cluster").into()),
         }
     }
@@ -309,8 +312,7 @@ impl Session {
         let start = Instant::now();
         while !is_known() {
             let is_last_try = start.elapsed() >= NEWS_TIMEOUT;
-            let nodes = self.describe(host)?;
-            self.shards.lock().extend(nodes.iter().map(|node| node.info.peer.node.shard()));
+            self.describe(host)?;
             match is_known() {
                 true => {}
                 false if is_last_try => return Err(Error::OtherCluster(object)),

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::watch::Remark;
 use crate::{
-    CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value,
-    Yield,
+    CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, ShardId, Spec, TaskId,
+    Value, Yield,
 };
 
 /// No [`Reply::Values`] has more, so that none is too large for a frame.
@@ -401,6 +401,8 @@ pub enum Reply {
     Cluster {
         number: u64,
         nodes: Vec<NodeReport>,
+        /// All of them: a node that has been forgotten is not listed, but its shard lives on.
+        shards: Vec<ShardId>,
     },
     Notice(Notice),
     /// What this process submits is backing up. It should send [`Op::AwaitRoom`] within so many submissions.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use upwell_protocol::session::{NodeReport, Op, Request};
-use upwell_protocol::{Body, Failure, Map, TaskId, Time};
+use upwell_protocol::{Body, Failure, Map, ShardId, TaskId, Time};
 
 use crate::{Delivery, Fault, Output, Staged};
 
@@ -20,7 +20,10 @@ pub struct Ticket(pub u64);
 pub enum Answer {
     Values(Vec<Delivery>),
     Ready(Vec<u32>),
-    Cluster(Vec<NodeReport>),
+    Cluster {
+        nodes: Vec<NodeReport>,
+        shards: Vec<ShardId>,
+    },
     /// `None` if the step stopped replaying before this submission, so that its proposal stands.
     Identity(Option<TaskId>),
     /// It depends on a quarantined shard, as this says.

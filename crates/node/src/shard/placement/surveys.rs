@@ -70,7 +70,8 @@ impl Surveys {
                 }
             };
             let nodes = cx.view.listed_members().map(report).collect();
-            cx.reply(asker.session, Reply::Cluster { number: asker.number, nodes });
+            let shards = cx.view.shards.keys().copied().collect();
+            cx.reply(asker.session, Reply::Cluster { number: asker.number, nodes, shards });
         }
         for_planner
     }

@@ -133,7 +133,7 @@ impl Player {
             Op::AwaitRoom { .. } | Op::IsCall(_) | Op::KeepGpus(_) => {
                 self.reply(Reply::Ready { number, indices: Vec::new() })
             }
-            Op::Describe => self.reply(Reply::Cluster { number, nodes: Vec::new() }),
+            Op::Describe => self.reply(Reply::Cluster { number, nodes: Vec::new(), shards: Vec::new() }),
             Op::Branch(branch) => self.cursor(within).into_iter().for_each(|cursor| cursor.branch = branch),
             Op::Finish(finish) => within.into_iter().for_each(|task| self.finish(task, finish.clone())),
             Op::Notify { notice, .. } => self.cues.push_back(Cue::Show(notice)),
