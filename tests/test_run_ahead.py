@@ -63,7 +63,8 @@ def count_to(limit, counter, path):
     counts = [
         get(counter.add.remote(get(echo.options(**on_node(here(), True)).remote(upwell.put(1))))) for _ in range(limit)
     ]
-    path.write_text(str(counts))
+    with upwell.unrecorded():
+        path.write_text(str(counts))
     return counts
 
 

@@ -14,6 +14,8 @@ with the worker. A change is synchronised before it is logged as done, or a powe
 
 **Holes in that fix.** A replay left out the removal that had made room for a Unix socket, and could not bind it. It now removes the dead socket, if the path was free the first time.
 A command whose variables were bytes raised `TypeError`. Both have tests in `test_outside.py`.
+A program that ran ahead did not wait for the two saves, so a node that lost its disk made its last changes again, and a second `rename` raised
+`FileNotFoundError`. It now waits like any other, and pays the cost below: `run_ahead_moves_unsaved.py`.
 
 **Cost.** Two saves and a sync for a change, where a task had none. With three nodes on one disk, at a load of about 60, writing a small file took 13 ms,
 a rename 6.5 ms, a flushed line 5.3 ms, a small read 0.8 ms and a bare append 0.04 ms. Each is the mean of one run of 100 or more. The tape's entries for files, commands and responses have a new format.

@@ -216,8 +216,7 @@ impl Recorder<'_> {
                 |piece| session.send(Some(step.id), false, Op::Inputs { piece, is_provisional: true }, Vec::new());
             (step.id, pieces.into_iter().map(send).max())
         };
-        let runs_ahead = state.session.program_for(author.contexts.get()).runs_ahead;
-        let Some(number) = number.filter(|_| waits && author.saves && !runs_ahead) else {
+        let Some(number) = number.filter(|_| waits && author.saves) else {
             state.session.write(Urgency::Now);
             return Ok(());
         };
