@@ -15,6 +15,9 @@ that is pinned to a dead node, which used to require the failure.
 The simulator's random workloads pin some tasks to machines that are then destroyed or cut off. Its operator now forgets those, and no others.
 It also does so before the check that all is collected, since pinned work that nobody had waited for was taken for a leak (seed 203).
 
+**A hole in that fix.** The engine pinned a task of its own, which asks a machine whether it could restore an image. If that machine died for good,
+the task waited for ever. It now goes elsewhere, and gives no answer there: `checkpoints/asked_machine_never_returns.py`.
+
 **Cost.** Work that is pinned to a machine that never returns waits for an operator, where Ray fails it.
 
 **What is left.** The child and its parent are placed again separately, and may then be on different nodes. An ID that reached the

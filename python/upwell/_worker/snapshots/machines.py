@@ -13,6 +13,7 @@ from upwell._decorator import remote
 from upwell._objects import get
 from upwell._recording import unrecorded
 from upwell.exceptions import RayError
+from upwell.runtime_context import get_runtime_context
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 if TYPE_CHECKING:
@@ -37,7 +38,9 @@ class Needs(NamedTuple):
 
 
 @unrecorded()
-def check_snapshot(requirements: bytes, made: dict[str, int]) -> list[str]:
+def check_snapshot(node: str, requirements: bytes, made: dict[str, int]) -> list[str]:
+    if get_runtime_context().get_node_id() != node:
+        raise ConnectionError(f"node {node} is down")
     absent = [path for path, inode in made.items() if _inode_of(path) != inode]
     return _native.image_lacks(requirements) + [f"{path}, which it made in no shared folder" for path in absent[:1]]
 
@@ -99,5 +102,6 @@ class Machines:
         }
 
     def _ask(self, node: str, *question: Any) -> Any:
-        strategy = NodeAffinitySchedulingStrategy(node, soft=False)
-        return _task().options(scheduling_strategy=strategy).remote(*question)
+        # A pinned task would wait for a dead node for ever, and keep its program alive.
+        strategy = NodeAffinitySchedulingStrategy(node, soft=True)
+        return _task().options(scheduling_strategy=strategy).remote(node, *question)
