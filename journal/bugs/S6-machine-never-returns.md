@@ -24,6 +24,18 @@ messages have changed. Accepting no longer depends on which incarnation promised
 
 **A first attempt** took two offers as enough and did no more. It failed even with five nodes, for the shortened list.
 
-**Left.** Two voters of three, and a shard with `memory` durability, need `upwell forget`: one of two disks may be old, and what was only
-mirrored may be on the third. So does a shard with one copy on the missing machine and another on an empty disk. Two old
-disks now outvote a good one that is over 3 s late, where before it was waited for. The model does not cover exactly half of the voters going on.
+**Left.** Two voters of three need `upwell forget`, since one of two disks may be old. So does a shard with one copy on the missing machine
+and another on an empty disk. Two old disks now outvote a good one that is over 3 s late, where before it was waited for.
+The model does not cover exactly half of the voters going on.
+
+**Found later: the IDs of a forgotten node were refused.** After `upwell forget`, `ObjectRef.from_hex` raised `ValueError` for every ID that
+the node's shard owns, though the shard lives on. The client took the list of nodes, which leaves out the forgotten, for the list of shards.
+`Reply::Cluster` now has the shards too, which is a change of protocol. `cluster/id_of_a_forgotten_node.py` shows it.
+
+**Found later: `memory` durability still waited.** With every node killed and one staying down, each shard that had a copy on it waited
+for that node or for `upwell forget`, which broke B9. Two offers were not trusted, since what was only mirrored might be on the third
+alone. That takes both machines to have lost power or a disk, and nothing tells it from a power cut everywhere, in which the last
+milliseconds may go anyway. So two offers are now enough in both modes. The price is that case: two machines lose power while the third
+is killed and stays away, and the last milliseconds are lost where waiting would have kept them. Nothing saved is.
+Tests: `cluster/memory_durability_one_machine_gone.py`, `two_usable_copies_of_three_are_enough…` in the coordinator, and
+`in_memory_two_copies_of_three…` in the model. The model and the simulator excuse that one case too.

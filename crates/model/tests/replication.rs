@@ -170,6 +170,12 @@ fn mirrored_records_survive_a_power_cut_and_a_death_unless_every_copy_lost_its_t
 }
 
 #[test]
+fn in_memory_two_copies_of_three_are_enough_to_go_on_from() {
+    let budget = Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE };
+    assert_sound(in_memory(3, budget), &[BETWEEN_MARKS, AWAITS_OFFERS, TAIL_LOST]);
+}
+
+#[test]
 fn in_memory_a_blob_survives_an_empty_disk_and_two_deaths() {
     let model = Replication { in_memory: true, ..with_blob(2, Budget { deaths: 2, ..ONE_WRITE }) };
     assert_sound(model, &[AWAITS_OFFERS, HANDED_BACK]);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use upwell_protocol::{Durability, Duty, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
+use upwell_protocol::{Duty, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
 use super::{Doubts, Evictions, Offers, placement::Placement};
 use crate::topology::is_living;
@@ -185,15 +185,14 @@ impl Reviser<'_> {
     }
 
     /// Each of `last_proven` had all that is saved. One that has not restarted still has, and so has at least one of
-    /// any two disks, though what was only mirrored may be on neither. An operator who has a node forgotten says that
-    /// there is no more to be had from it.
+    /// any two disks. What was only mirrored is on neither only if both machines have failed, and nothing tells that
+    /// from a power cut everywhere. An operator who has a node forgotten says that there is no more to be had from it.
     fn can_do_without_the_rest(&self, shard: ShardId, config: &ShardConfig) -> bool {
         let has_offered = |node: &NodeId| self.offers.of(shard).any(|offer| offer.from.node == *node);
         let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some() && offer.damaged.is_none());
         let usable: Vec<_> = usable.map(|offer| offer.from).collect();
-        let is_on_disks = self.view.charter.durability == Durability::Disk;
         usable.iter().any(|copy| config.last_proven.get(&copy.node) == Some(&copy.incarnation))
-            || (usable.len() >= 2 && is_on_disks && !self.offers.awaits_stragglers(shard))
+            || (usable.len() >= 2 && !self.offers.awaits_stragglers(shard))
             || config.last_proven.keys().all(|node| has_offered(node) || self.view.duty(*node) == Duty::Forgotten)
     }
 

@@ -63,7 +63,7 @@ fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() 
 #[test]
 fn two_usable_copies_of_three_are_enough_and_one_is_if_the_rest_are_forgotten() {
     for (durability, is_second_usable) in
-        [(Durability::Disk, true), (Durability::Disk, false), (Durability::Memory, true)]
+        [(Durability::Disk, true), (Durability::Disk, false), (Durability::Memory, true), (Durability::Memory, false)]
     {
         let mut cluster = cluster_with(Charter { durability, ..CHARTER });
         kill_and_bury(&mut cluster, &[5, 6, 7]);
@@ -72,7 +72,7 @@ fn two_usable_copies_of_three_are_enough_and_one_is_if_the_rest_are_forgotten() 
         cluster.nodes[6].reach = Some((Epoch(1), Lsn(9)));
         (5..7).for_each(|index| cluster.restart(index));
         cluster.run_for(ms(10_000));
-        assert_eq!(cluster.shard(5).primary.is_some(), durability == Durability::Disk && is_second_usable);
+        assert_eq!(cluster.shard(5).primary.is_some(), is_second_usable);
         cluster.forget(0, 7);
         cluster.run_until(|cluster| cluster.shard(5).primary == Some(cluster.peer(6)));
     }

@@ -219,6 +219,7 @@ impl Cluster {
             }
             Step::Offer(node) => {
                 self.coordinator.offers[node] = Some(Offer { reach: self.copies[node].whole(model).tip() });
+                self.excuse_lost_tail(model);
                 self.revise(model, None);
             }
             Step::Bury(node) => {
@@ -299,11 +300,16 @@ impl Cluster {
         }
     }
 
-    /// What is only mirrored may go once a shard has no copies but those that have lost their tails.
+    /// What is only mirrored may go once a shard has no copies but those that have lost their tails, or once two such
+    /// are back and the third is not.
     fn excuse_lost_tail(&mut self, model: &Replication) {
         let config = self.coordinator.config;
         let mut copies = (0..NODES).filter(|node| config.last_proven[*node].is_some());
-        if model.in_memory && config.primary().is_none() && copies.all(|node| self.tailless[node]) {
+        let is_back = |node: &Node| self.coordinator.offers[*node].is_some_and(|it| it.reach > Default::default());
+        let back = Vec::from_iter((0..NODES).filter(is_back));
+        let has_no_tail =
+            copies.all(|node| self.tailless[node]) || (back.len() >= 2 && back.iter().all(|node| self.tailless[*node]));
+        if model.in_memory && config.primary().is_none() && has_no_tail {
             self.has_lost_tail |= self.mirrored != self.saved;
             (self.mirrored, self.excused_epoch) = (self.saved, config.epoch);
         }

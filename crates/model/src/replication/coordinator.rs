@@ -138,7 +138,7 @@ impl Coordinator {
             self.config.lost = furthest.is_none();
         }
         let has_not_restarted = usable.clone().any(|(node, _)| self.config.last_proven[node] == self.living[node]);
-        let is_enough = has_not_restarted || (usable.count() >= 2 && !model.in_memory);
+        let is_enough = has_not_restarted || usable.count() >= 2;
         let is_complete = all_offered || is_enough || model.has(Defect::TakesTheFirstOffer);
         furthest.filter(|_| is_complete).map(|(node, _)| node)
     }

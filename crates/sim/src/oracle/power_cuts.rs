@@ -1,7 +1,8 @@
 //! When `memory` durability may lose what was mirrored.
 //!
 //! That is only when a shard goes on from its copies' disks, and every one of those copies has lost its page cache with
-//! some of the log or of its attachments in it, or its disk. Killing a process is no excuse, and nor is a power cut that finds all synced.
+//! some of the log or of its attachments in it, or its disk. A third copy that stays away does not count. Killing a
+//! process is no excuse, and nor is a power cut that finds all synced.
 
 use std::collections::BTreeSet;
 
@@ -51,7 +52,11 @@ impl PowerCuts {
             return Vec::new();
         }
         let orphans = view.shards.iter().filter(|(_, it)| it.primary.is_none() && !it.last_proven.is_empty());
-        let cut = orphans.filter(|(_, it)| it.last_proven.values().all(|life| self.tailless.contains(life)));
+        let cut = orphans.filter(|(_, it)| {
+            let back = Vec::from_iter(it.last_proven.iter().filter(|(node, _)| view.living(**node).is_some()));
+            it.last_proven.values().all(|life| self.tailless.contains(life))
+                || (back.len() >= 2 && back.iter().all(|(_, life)| self.tailless.contains(life)))
+        });
         cut.filter(|(shard, it)| self.excused.insert((**shard, it.epoch))).map(|(shard, _)| *shard).collect()
     }
 
