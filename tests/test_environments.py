@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import venv
 from pathlib import Path
 
 import pytest
@@ -203,3 +204,14 @@ assert all(upwell.get(task.remote()) for task in [is_current, *others, is_curren
 """
     )
     subprocess.run([sys.executable, tmp_path / "program.py"], check=True, timeout=120)
+
+
+def test_a_program_may_replace_the_path_by_which_its_node_finds_our_libraries(tmp_path):
+    venv.create(tmp_path / "bare", symlinks=True)
+    source = """if True:
+        import os, upwell
+        upwell.init("local", num_cpus=1, runtime_env={"env_vars": {"PYTHONPATH": "/mine"}})
+        assert upwell.get(upwell.remote(lambda: os.environ["PYTHONPATH"]).remote()) == "/mine"
+    """
+    variables = os.environ | {"PYTHONPATH": os.pathsep.join(filter(None, sys.path))}
+    subprocess.run([tmp_path / "bare/bin/python", "-c", source], env=variables, check=True, timeout=120)

@@ -5,6 +5,9 @@
 
 import sys
 
+FALLBACK_PATH = "UPWELL_FALLBACK_PATH"
+"""The starter's path, for a process whose PYTHONPATH a program has replaced, and with it the way to our libraries."""
+
 
 def command(module: str, *arguments: str) -> list[str]:
     return [sys.executable, __file__, module, *arguments]
@@ -17,6 +20,7 @@ def _main() -> None:
     import os
     import runpy
 
+    sys.path += [it for it in os.environ.get(FALLBACK_PATH, "").split(os.pathsep) if it and it not in sys.path]
     if importlib.util.find_spec("upwell") is None:  # Whoever started this had it by a path of their own.
         sys.path.append(os.path.dirname(os.path.dirname(__file__)))
     del sys.argv[0]

@@ -18,7 +18,7 @@ import sys
 import time
 from typing import NoReturn
 
-from upwell import _native
+from upwell import _launch, _native
 from upwell._worker import classes, exits, inputs, randomness
 from upwell._worker.checkpoints import origins
 from upwell._worker.serving import Worker
@@ -39,7 +39,9 @@ def main() -> None:
     node, reports = os.getppid(), control
     if starter := os.environ.pop(VARIABLE, None):
         _native.die_with_parent()
-        node, reports = map(int, starter.split())
+        *numbers, directory = starter.split(" ", 2)
+        node, reports = map(int, numbers)
+        del os.environ[_launch.FALLBACK_PATH]
     with open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -61,6 +63,8 @@ def main() -> None:
                     others.close(origin)
                 else:
                     os.close(control)
+                    with contextlib.suppress(OSError):
+                        os.chdir(directory)
                 surroundings.origin = origin
                 _become_worker(socket, reports, (node, template), surroundings)
     if starter:  # Its workers would die with it.

@@ -53,13 +53,14 @@ class Surroundings:
             raise Outdated
         folders = _unpack([environment.working_dir, *environment.modules], attachment)
         sys.path[:] = dict.fromkeys([*folders, *path, *sys.path])
+        directory = folders[0] if environment.working_dir else program.directory
         with contextlib.suppress(OSError):  # This machine may not have it, and most code does not care.
-            os.chdir(folders[0] if environment.working_dir else program.directory)
-        self._set_variables(environment.env_vars, folders)
+            os.chdir(directory)
+        self._set_variables(environment.env_vars, folders, directory)
         importlib.invalidate_caches()
         self._is_entered = True
 
-    def _set_variables(self, variables: dict[str, str], folders: list[str]) -> None:
+    def _set_variables(self, variables: dict[str, str], folders: list[str], directory: str) -> None:
         """Those that the process was not started with."""
         has_path = folders or "PYTHONPATH" in variables
         if self.origin.has_variables:
@@ -68,7 +69,7 @@ class Surroundings:
         if has_path:  # The folders are added for the sake of subprocesses.
             entries = [*folders, *filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))]
             os.environ["PYTHONPATH"] = os.pathsep.join(entries)
-            sys.path[:] = dict.fromkeys([*entries, *sys.path])
+            sys.path[:] = dict.fromkeys([*(os.path.normpath(os.path.join(directory, it)) for it in entries), *sys.path])
         gpus.show()
 
 

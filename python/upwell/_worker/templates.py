@@ -15,12 +15,15 @@ import socket
 import struct
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
+
+from upwell._launch import FALLBACK_PATH
 
 REQUEST = struct.Struct("<Q")
 """For one worker, with the variables that have this hash. 0 is for none."""
 VARIABLE = "UPWELL_TEMPLATE"
-"""Tells a template that another has started its node's PID, and the descriptor for its reports."""
+"""Tells a template that another has started: its node's PID, the descriptor for reports, and the node's directory."""
 
 _IDLE_LIFE_S = 60.0
 _MAX_IDLE_TEMPLATES = 8
@@ -160,13 +163,29 @@ class Templates:
         link, theirs = socket.socketpair()
         link.setblocking(False)
         early = {name: value for name, value in variables.items() if not is_set_later(name, value)}
-        environment = self._variables | early | {VARIABLE: f"{os.getppid()} {self._reports}"}
+        # A program may pass on all of its own variables, and so the socket of another node.
+        own = {"UPWELL_SOCKET": self._variables["UPWELL_SOCKET"], FALLBACK_PATH: os.pathsep.join(sys.path)}
         actions = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)]
         os.set_inheritable(self._reports, True)
-        with theirs:
+        with theirs, _in_root() as directory:
+            environment = self._variables | early | own | {VARIABLE: f"{os.getppid()} {self._reports} {directory}"}
             try:
                 os.posix_spawn(sys.executable, sys.orig_argv, environment, file_actions=actions)
             except (OSError, ValueError) as error:
                 print(f"upwell: cannot start Python with a runtime_env's variables: {error}", file=sys.stderr)
         os.set_inheritable(self._reports, False)
         return link
+
+
+@contextlib.contextmanager
+def _in_root() -> Iterator[str]:
+    """An empty or relative entry of a search path must not lead to the node's directory, where others may write."""
+    directory = "/"
+    with contextlib.suppress(OSError):
+        directory = os.getcwd()
+    os.chdir("/")
+    try:
+        yield directory
+    finally:
+        with contextlib.suppress(OSError):
+            os.chdir(directory)
