@@ -9,4 +9,5 @@ to join counts tries, and not time.
 Test: `tests/bugs/commands/slurm_suspend_erases_nodes.py`, with Slurm's variables and no real Slurm.
 
 Cost: if the first launcher is killed outright, a job with `--no-kill` keeps its other machines until Slurm ends it. Machines that
-were lent ask `squeue` once a minute whether the job has ended.
+were lent ask `squeue` once a minute whether the job has ended. At first a user's `SQUEUE_PARTITION` could hide the job, and
+they left without draining. `tests/deployment/test_slurm.py` now asks a real Slurm.

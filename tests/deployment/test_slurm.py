@@ -14,6 +14,7 @@ from chaos.testbed.network import SUBNET
 from chaos.testbed.sandbox import sh
 from documents import commands
 from support import PATIENCE_S, until
+from upwell._slurm.allocation import has_ended
 
 FOLDER = Path("/run/slurm-test")
 UPWELL = Path(sys.executable).with_name("upwell")
@@ -219,6 +220,20 @@ def test_the_documented_lines_work_and_lent_machines_leave_with_the_script(tmp_p
         lending = lending.replace("JOB", job.stdout.readline())
         subprocess.run(lending.split(), env=variables, check=True, timeout=PATIENCE_S)
     assert job.returncode == 0
+
+
+def test_a_job_has_ended_only_if_slurm_says_so(monkeypatch):
+    job = int(output("sbatch", "--parsable", "--output=/dev/null", "--wrap", "sleep 600"))
+    until(lambda: output("squeue", "--noheader", "--format=%t", f"--jobs={job}") == "R")
+    with monkeypatch.context() as patch:
+        patch.setenv("SQUEUE_PARTITION", "spare")
+        assert not has_ended(job)
+    sh("scontrol", "suspend", str(job))
+    assert not has_ended(job)
+    sh("scontrol", "resume", str(job))
+    sh("scancel", str(job))
+    until(lambda: has_ended(job))
+    assert has_ended(job + 1000)  # As for one that Slurm has forgotten.
 
 
 def test_it_works_inside_a_batch_job(tmp_path):

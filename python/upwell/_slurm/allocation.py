@@ -34,8 +34,11 @@ def export_memory() -> None:
 
 def has_ended(job: int) -> bool:
     """Only if Slurm says so."""
+    # The user's own defaults, such as a partition, could hide it.
+    variables = {name: value for name, value in os.environ.items() if not name.startswith("SQUEUE_")}
     try:
-        asked = subprocess.run(["squeue", "--noheader", f"--jobs={job}"], capture_output=True, text=True)
+        command = ["squeue", "--all", "--noheader", f"--jobs={job}"]
+        asked = subprocess.run(command, env=variables, capture_output=True, text=True)
     except OSError:
         return False
     return not asked.stdout.strip() if asked.returncode == 0 else "Invalid job id" in asked.stderr
