@@ -18,11 +18,12 @@ import types
 import weakref
 from typing import IO, TYPE_CHECKING, Any, NoReturn
 
+import upwell
 from upwell._decorator import remote
 from upwell._errors import user_traceback
 from upwell._native import Recorder
 from upwell._process import attached, process, thread
-from upwell._recording import replayed, site_of, unrecorded
+from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._script_output import Output
 from upwell.util.placement_group import _remove_libraries_groups
 
@@ -32,8 +33,9 @@ if TYPE_CHECKING:
 _SIGNALLED = 128
 """Plus the signal's number, as a shell has it."""
 _BRIEF_LIFE_S = 60
-_MAX_BRIEF_LIVES = 4
+_MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
+_UNREPLAYABLE = site_of(__name__, "unreplayable")
 
 
 def submit(path: str, source: str, argv: list[str], brief_lives: int = 0) -> ObjectRef[Any]:
@@ -53,6 +55,8 @@ class SubmittedScript:
     def run_submitted_script(self, path: str, source: str, argv: list[str], brief_lives: int) -> NoReturn:
         assert thread.run is not None
         script = process.script = Script(thread.run, path, source, argv, brief_lives)
+        if recall(_UNREPLAYABLE):
+            script.start_afresh()
         vars(sys).update(stdout=(out := _stream(1)), __stdout__=out, stderr=(err := _stream(2)), __stderr__=err)
         sys.modules["__main__"] = types.ModuleType("__main__")
         namespace = vars(sys.modules["__main__"])
@@ -68,7 +72,7 @@ class Script:
         assert process.actor is not None
         self._attachment, self.driver = attached(), run.driver
         self._session, self._call, self._brief_lives = self._attachment.session, (path, source, argv[:]), brief_lives
-        self._began_at = replayed(site_of(__name__, "began"), unrecorded()(time.time))
+        self._began_at, self._began_on = replayed(site_of(__name__, "began"), _now_and_here)
         # With this beside its result, a script that has ended is never replayed.
         self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
         self._ending = threading.Lock()
@@ -88,12 +92,19 @@ class Script:
         gc.unfreeze()
         self.end(status, is_orderly=True)
 
+    def note_unreplayable(self) -> None:
+        """So that a later attempt need not run as far as this to find that out."""
+        record(_UNREPLAYABLE, True)
+
     def start_afresh(self) -> None:
         """For a replay that cannot go on. The job passes to a new script, and this one ends, as do its actors.
 
         It returns only if the script keeps dying.
         """
-        brief_lives = self._brief_lives + 1 if unrecorded()(time.time)() - self._began_at < _BRIEF_LIFE_S else 0
+        with unrecorded():
+            is_brief = time.time() - self._began_at < _BRIEF_LIFE_S
+            has_crashed = any(node["Alive"] and node["NodeID"] == self._began_on for node in upwell.nodes())
+        brief_lives = self._brief_lives + has_crashed if is_brief else 0
         if brief_lives < _MAX_BRIEF_LIVES:
             _remove_libraries_groups()
             thread.attachment = self._attachment
@@ -105,6 +116,11 @@ class Script:
             os.setpgid(0, 0)  # What it leaves running is not ended with its worker.
         thread.run = None  # So no savepoint is taken from here on.
         self._output.end(status % 256, is_orderly, successor)
+
+
+@unrecorded()
+def _now_and_here() -> tuple[float, str]:
+    return time.time(), upwell.get_runtime_context().get_node_id()
 
 
 def _stand_in_for_exits() -> None:

@@ -1,11 +1,8 @@
 """Libraries that reach a little way into Ray, and the parts of Ray that are refused although they are installed."""
 
 import os
-import subprocess
 import textwrap
 from unittest import mock
-
-import pytest
 
 from benchmarks.ray_libraries.running import variables
 from support import run_upwell
@@ -122,7 +119,6 @@ def test_a_trial_that_asks_for_more_than_it_reserved_is_told_so(tmp_path):
     run(source, tmp_path)
 
 
-@pytest.mark.timeout(300)  # The script is started eight times.
 def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_cluster, tmp_path):
     source = f"""
         import os
@@ -139,8 +135,7 @@ def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_
     (tmp_path / "search.py").write_text(textwrap.dedent(source))
     with mock.patch.dict(os.environ, variables(VERSION) | {"RAY_TMPDIR": str(tmp_path)}):
         own_cluster.up(1, 2)
-        command = own_cluster.command_line("submit", "--wait", tmp_path / "search.py")
-        done = subprocess.run(command, capture_output=True, text=True)
+        done = run_upwell("submit", "--wait", "--dir", own_cluster.directory, tmp_path / "search.py")
     assert done.returncode == 1 and "Tuner.restore()" in done.stderr, done.stderr
 
 

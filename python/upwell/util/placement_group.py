@@ -168,11 +168,10 @@ def remove_placement_group(placement_group: PlacementGroup) -> None:
 
 
 def _remove_libraries_groups() -> None:
-    """Those of this program. They would keep their bundles until it ends."""
-    session = attached().session
-    keys = session.list_names(_names.key(_names.GROUP, f"{_LIBRARIES_PREFIX}{attached().program.job}-"))
+    """Those of this program, in any namespace. They would keep their bundles until it ends."""
+    keys, own = attached().session.list_names(f"{_names.GROUP}:"), f"/{_LIBRARIES_PREFIX}{attached().program.job}-"
     for key in [] if isinstance(keys, Failure) else keys:
-        if found := _names.look_up(key):
+        if own in key and (found := _names.look_up(key)):
             remove_placement_group(_handle(*found))
 
 

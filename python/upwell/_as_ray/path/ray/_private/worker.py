@@ -36,6 +36,8 @@ def _refuse_replay() -> None:
             "Upwell cannot replay a run of Tune or Train, and the script or actor that began this one has lost its "
             "process. Start it again, and go on from its checkpoints with Tuner.restore() or the same run name."
         )
+    if process.script:
+        process.script.note_unreplayable()
 
 
 class Node(absent.Partial):
