@@ -50,7 +50,9 @@ impl Inspection<'_> {
         let running = running.filter_map(|id| self.find(*id));
         let running =
             running.filter(|job| query.driver.is_none_or(|driver| job.driver == driver)).take(limit - first.len());
-        account.jobs.extend(running.chain(first).chain(waiting).take(limit));
+        let shelved = query.driver.into_iter().flat_map(|driver| tables.shelved_jobs_of(driver));
+        let shelved = shelved.map(|job| self.report(job.spec()));
+        account.jobs.extend(running.chain(first).chain(waiting).chain(shelved).take(limit));
         let actors = tables
             .open_jobs()
             .filter(|job| job.actor.as_ref().is_some_and(|actor| is_wanted(&actor.spec)) && job.group().is_none());

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::{Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, Lsn, Map, TaskId, codec};
+use upwell_protocol::{ActorId, CallerId, Lsn, Map, TaskId, codec};
 
 use super::actor::Actor;
 use super::job::Job;
@@ -132,6 +132,13 @@ impl Jobs {
         // Another column of each, so as not to fall into step with a loop that submits several functions in turn.
         let picks = rows.into_iter().enumerate().filter(|(_, row)| !row.is_empty());
         picks.map(move |(index, row)| (row[index % row.len()].decode(), row.len() as f64 * scale))
+    }
+
+    /// The shelved jobs of one driver. A row has one caller, so its first job is taken to speak for the rest.
+    pub fn shelved_of(&self, driver: CallerId) -> impl Iterator<Item = Job> {
+        let is_wanted = move |job: &Job| job.spec().driver == driver;
+        let rows = self.shelf.values().filter(move |row| row.first().is_some_and(|job| is_wanted(&job.decode())));
+        rows.flatten().map(Shelved::decode).filter(is_wanted)
     }
 
     /// Visits them all, in no particular order, and keeps none decoded.

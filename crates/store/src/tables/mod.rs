@@ -245,6 +245,11 @@ impl Tables {
         self.jobs.sample_shelf(limit)
     }
 
+    /// The tasks of one driver that [`Tables::open_jobs`] leaves out.
+    pub fn shelved_jobs_of(&self, driver: CallerId) -> impl Iterator<Item = Job> {
+        self.jobs.shelved_of(driver)
+    }
+
     /// The calls that wait for an argument, or are behind one that does, in no particular order.
     pub fn unsent_calls(&self) -> impl Iterator<Item = &Spec> {
         self.lanes.unsent()
