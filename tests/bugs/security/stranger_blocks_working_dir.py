@@ -14,7 +14,11 @@ def main():
     (WORK / "project").mkdir()
     (WORK / "project" / "config.txt").write_text("42")
     if not CONTROL:
-        as_stranger((SHARED / f"upwell-packages-{os.getuid()}").mkdir)
+        name = f"upwell-packages-{os.getuid()}"
+        as_stranger((SHARED / name).mkdir)
+        # Packages are in /tmp, whatever TMPDIR says. Only this namespace sees the mount.
+        Path("/tmp", name).mkdir(mode=0o700, exist_ok=True)
+        subprocess.run(["mount", "--bind", SHARED / name, f"/tmp/{name}"], check=True)
     ray.init(address=up(), runtime_env={"working_dir": str(WORK / "project")})
     try:
         answer = get(read.remote(), 20)
