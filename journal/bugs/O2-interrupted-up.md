@@ -4,8 +4,9 @@ The nodes came up all the same, and were used. The next `up` took the cluster fo
 
 Now `up` never removes what an earlier command made. It starts node 1 alone, notes that the cluster is founded, and only then
 starts the rest, so the next `up` can always go on. It clears up after itself only if a node of a cluster that it has just made
-fails as it starts.
+exits, and every node that has a log answers that it has had no work. A first version asked nobody, so an `up` that had been
+suspended erased what was stored meanwhile.
 
-Test: `tests/bugs/commands/up_after_ctrl_c_erases_cluster.py`.
+Tests: `up_after_ctrl_c_erases_cluster.py` and the two `resumed_up_*.py` in `tests/bugs/commands`.
 
 Cost: the first `up` waits for one node's start more. It was not measured.

@@ -179,6 +179,10 @@ impl LocalNode<'_> {
         !is_empty(&self.dir())
     }
 
+    pub fn has_saved(&self) -> bool {
+        !is_empty(&self.dir().join(upwell_runtime::LOG_FOLDER))
+    }
+
     pub fn log(&self) -> PathBuf {
         self.run_file("log")
     }

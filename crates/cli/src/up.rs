@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use std::time::{Duration, Instant};
 use std::{path::Path, process::Child, thread};
 
-use upwell_protocol::NodeId;
+use upwell_protocol::{Counts, NodeId};
 
 use crate::args::{DEFAULT_COPIES, DEFAULT_RETENTION_S, Up};
 use crate::cluster::{Cluster, FolderLock, LocalNode, Settings};
@@ -55,9 +55,8 @@ fn create(dir: &Path, args: &Up, python: &Python) -> Result<(Cluster, Answers), 
     match found(&mut cluster, python).and_then(|()| start_and_wait(&cluster, python)) {
         Ok(answers) => Ok((cluster, answers)),
         Err(error) => {
-            // A node that never opened its folder failed at once. After any later failure the cluster may be in use.
-            let is_stillborn = |node: LocalNode| matches!(error, Error::NodeExited { number, .. } if number == node.id.0 && (!cluster.settings.founded || !node.has_data()));
-            if cluster.nodes().any(is_stillborn)
+            if matches!(error, Error::NodeExited { .. })
+                && is_unused(&cluster)
                 && let Err(leftover) = cluster.discard()
             {
                 eprintln!("upwell: while clearing up: {leftover}");
@@ -65,6 +64,14 @@ fn create(dir: &Path, args: &Up, python: &Python) -> Result<(Cluster, Answers), 
             Err(error)
         }
     }
+}
+
+/// Only if each node that has saved anything says so. This command may have been suspended, with the nodes running.
+fn is_unused(cluster: &Cluster) -> bool {
+    let witnesses: Vec<_> = cluster.nodes().filter(LocalNode::has_saved).collect();
+    let answers = ask_local_nodes(cluster);
+    let traces = |it: &Counts| it.jobs + it.objects + it.tasks_started_where_made + it.tasks_started_for_others;
+    witnesses.iter().all(|node| answers.get(&node.id).is_some_and(|status| traces(&status.counts) == 0))
 }
 
 /// Starts the first node alone, so that wherever this is interrupted, the next `up` can tell how to go on.

@@ -11,7 +11,7 @@ use upwell_store::copies::format_of;
 use super::{At, DRAFT_SUFFIX};
 use crate::{Error, os};
 
-const LOG_FOLDER: &str = "log";
+pub const LOG_FOLDER: &str = "log";
 const FINGERPRINT_FILE: &str = "fingerprint";
 const PARTS: [&str; 3] = [LOG_FOLDER, "coordinator", "blobs"];
 /// One that is damaged may well be another valid ID.
