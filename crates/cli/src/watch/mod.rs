@@ -179,7 +179,7 @@ fn successor_of(line: &mut Line, job: ObjectId) -> Result<Option<JobReport>, Err
     Ok(call.map(|call| upwell_watch::explain(line, call)).transpose()?.and_then(|it| it.job))
 }
 
-/// Ends every task and actor that has this driver, however it came about, but for detached actors.
+/// Ends every task and actor that has this driver, however it came about, but for detached actors and their own.
 fn stop_program(
     line: &mut Line,
     driver: CallerId,
@@ -193,16 +193,14 @@ fn stop_program(
             line.ask(&peers, |_| Query { driver: Some(driver), tasks: u32::MAX, actors: u32::MAX, ..Query::default() });
         let is_complete = sightings.len() == peers.len();
         let jobs = sightings.into_iter().flat_map(|sighting| sighting.seen.account.jobs);
-        let (detached, others): (Vec<_>, Vec<_>) = jobs
+        let work: Vec<_> = jobs
             .filter(|job| job.callee.is_none() && !matches!(job.state, State::Dead(_)))
-            .partition(|job| job.vitals.as_ref().is_some_and(|vitals| vitals.is_detached));
-        let work: Vec<_> =
-            others.iter().map(|job| (if job.id.is_actor() { "actor" } else { "task" }, job.id)).collect();
+            .map(|job| (if job.id.is_actor() { "actor" } else { "task" }, job.id))
+            .collect();
         if !work.is_empty() {
             stop(&work)?;
         }
-        // A detached actor may submit tasks for ever.
-        if is_complete && (work.is_empty() || (!detached.is_empty() && busy_rounds >= QUIET_ROUNDS)) {
+        if is_complete && work.is_empty() {
             quiet_rounds += 1;
         } else if busy_rounds < MAX_STOP_ROUNDS {
             (quiet_rounds, busy_rounds) = (0, busy_rounds + 1);

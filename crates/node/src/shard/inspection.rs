@@ -38,7 +38,8 @@ impl Inspection<'_> {
         account.running += executor.attempts.len() as u32;
         account.actor_count += executor.hosts.len() as u32;
 
-        let is_wanted = |spec: &Spec| query.driver.is_none_or(|driver| spec.driver == driver);
+        let is_detached = |id| tables.job(id).is_some_and(|job| job.is_detached);
+        let is_wanted = |spec: &Spec| query.driver.is_none_or(|driver| spec.driver == driver && !is_detached(spec.id));
         let running = executor.attempts.keys().filter(|id| !executor.hosts.contains_key(id));
         let waiting = tables.open_jobs().filter(|job| job.actor.is_none()).map(Job::spec);
         let waiting = waiting
@@ -48,10 +49,11 @@ impl Inspection<'_> {
         let (limit, mut waiting) = (MAX_LISTED.min(query.tasks as usize), waiting.map(|spec| self.report(spec)));
         let first: Vec<_> = waiting.by_ref().take(limit / 2).collect();
         let running = running.filter_map(|id| self.find(*id));
-        let running =
-            running.filter(|job| query.driver.is_none_or(|driver| job.driver == driver)).take(limit - first.len());
+        let running = running
+            .filter(|job| query.driver.is_none_or(|driver| job.driver == driver && !is_detached(job.id.task)))
+            .take(limit - first.len());
         let shelved = query.driver.into_iter().flat_map(|driver| tables.shelved_jobs_of(driver));
-        let shelved = shelved.map(|job| self.report(job.spec()));
+        let shelved = shelved.filter(|job| !job.is_detached).map(|job| self.report(job.spec()));
         account.jobs.extend(running.chain(first).chain(waiting).chain(shelved).take(limit));
         let actors = tables
             .open_jobs()
@@ -189,15 +191,7 @@ impl Inspection<'_> {
             (None, None) => (steps.start, Origin::Constructor),
         };
         let (restarts, replay_steps, kept_bytes) = (actor.restarts, steps.end - first, self.kept_bytes(job));
-        let mut vitals = Vitals {
-            name,
-            is_detached: actor.options().detached,
-            restarts,
-            replay_steps,
-            kept_bytes,
-            restores_from,
-            ..Vitals::default()
-        };
+        let mut vitals = Vitals { name, restarts, replay_steps, kept_bytes, restores_from, ..Vitals::default() };
         if let Some(death) = &actor.death {
             report.state = State::Dead(death.to_string());
         } else if self.suspension.is_suspended(id) {

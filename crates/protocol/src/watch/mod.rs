@@ -23,7 +23,7 @@ pub struct Query {
     pub prints: u32,
     pub tasks: u32,
     pub actors: u32,
-    /// Keeps tasks and actors to those of this driver.
+    /// Keeps tasks and actors to those of this driver, less detached actors and all that descends from them.
     pub driver: Option<CallerId>,
     /// These are the most lately active, whatever `since_us` is.
     pub programs: u32,
@@ -295,7 +295,6 @@ pub enum State {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Vitals {
-    pub is_detached: bool,
     pub name: Option<String>,
     pub restarts: u32,
     /// `None` unless it has taken or loaded one in its present worker.

@@ -29,6 +29,8 @@ pub struct Job {
     pub(super) barriers: BTreeMap<ActorId, ObjectId>,
     /// How many jobs lie between this one and a driver.
     pub depth: u16,
+    /// It is a detached actor, or descends from one, so it is not stopped with its program.
+    pub is_detached: bool,
     pub moves: u8,
     /// Like `moves`, but never reset, so that an owner can tell which news of the job is the latest.
     pub(super) hops: u32,
@@ -118,7 +120,7 @@ pub enum Answer {
 }
 
 impl Job {
-    pub(super) fn new(spec: Arc<Spec>, depth: u16, rests_on: Lsn) -> Self {
+    pub(super) fn new(spec: Arc<Spec>, depth: u16, is_detached: bool, rests_on: Lsn) -> Self {
         let actor = matches!(spec.kind, Kind::Actor(..)).then(|| Box::new(Actor::new(&spec)));
         let steps = VecDeque::from([Step::new(spec, rests_on)]);
         let barriers = BTreeMap::new();
@@ -128,6 +130,7 @@ impl Job {
             actor,
             barriers,
             depth,
+            is_detached,
             moves: 0,
             hops: 0,
             takeovers_at_birth: 0,

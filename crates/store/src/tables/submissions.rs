@@ -25,18 +25,20 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
         By::Step { step, .. } => (step.job, tables.jobs.get(&step.job).zip(tables.step(step))),
     };
     let depth = parent.map_or(0, |(job, _)| job.depth.saturating_add(1));
+    let is_detached = tables.jobs.get(&caller).is_some_and(|job| job.is_detached);
     // A declared parent would submit this again, so the submission rests on no more than the parent does.
     let sure_parent = parent.filter(|(job, step)| step.spec.deterministic && !job.spec().runs_ahead);
     let rests_on = sure_parent.map_or(d.lsn, |(job, step)| job.basis_of(step));
     match &spec.kind {
-        Kind::Task(_) => add_job(d, spec, depth, rests_on),
+        Kind::Task(_) => add_job(d, spec, depth, is_detached, rests_on),
         Kind::Actor(_, options) => {
             if !options.detached {
                 estates::note_making(d, by, &spec, options.group.is_some());
             }
+            let is_detached = is_detached || options.detached;
             let claim = options.name.clone().map(|name| Letter::Claim { actor: id.actor(), name });
             // First, since the registry may be this shard, and answer at once.
-            add_job(d, spec, depth, rests_on);
+            add_job(d, spec, depth, is_detached, rests_on);
             if let Some(claim) = claim {
                 ask_registry(d, id, claim);
             }
@@ -103,11 +105,11 @@ fn ask_registry(d: &mut Delivery, id: TaskId, question: Letter) {
     d.send(d.tables.registry, question);
 }
 
-fn add_job(d: &mut Delivery, spec: Arc<Spec>, depth: u16, rests_on: Lsn) {
+fn add_job(d: &mut Delivery, spec: Arc<Spec>, depth: u16, is_detached: bool, rests_on: Lsn) {
     let (id, tables) = (spec.id, &mut *d.tables);
     // A named actor stays here until its claim is answered, so that nothing it writes to the registry overtakes that.
     let claim = spec.results().next().filter(|_| matches!(spec.kind, Kind::Actor(..)));
-    let mut job = Job::new(spec, depth, rests_on);
+    let mut job = Job::new(spec, depth, is_detached, rests_on);
     job.takeovers_at_birth = tables.chains.takeovers;
     tables.objects.hold_all(job.holds());
     let lacks_nothing = await_values(tables, id, job.specs().flat_map(|spec| &spec.needs).copied().chain(claim));
