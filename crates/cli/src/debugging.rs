@@ -3,7 +3,7 @@
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command};
-use std::{ffi::OsString, fs, thread, time::Duration};
+use std::{ffi::OsString, fs, io::Read, thread, time::Duration};
 
 use clap::{Args, Subcommand};
 use rustix::process::{Pid, Signal, kill_process};
@@ -158,9 +158,12 @@ fn show(notice: Notice) {
 }
 
 fn fetch(Replay { id, target, .. }: &Replay) -> Result<Vec<u8>, Error> {
+    // Anybody can see an ID in `ps`, and leave a file of that name.
     let path = Path::new(id);
-    if path.is_file() {
-        return fs::read(path).at(path);
+    if path.is_file() && !id.chars().all(|it| it.is_ascii_hexdigit()) {
+        let mut recording = Vec::new();
+        private::open_file(path).and_then(|mut file| file.read_to_end(&mut recording)).at(path)?;
+        return Ok(recording);
     }
     // Every embedded node gives out the same IDs, so only a name tells one of its steps from a cluster's.
     let (name, is_name) = match id.parse::<ObjectId>() {

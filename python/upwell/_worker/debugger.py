@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import pdb
 import sys
@@ -28,7 +29,12 @@ class Debugger(pdb.Pdb):
         # A process that has come back from an image has the streams of a worker.
         streams: Any = (open(it, mode, 1, closefd=False) for it, mode in ((0, "r"), (1, "w")))  # noqa: SIM115
         stdin, stdout = streams
-        super().__init__(stdin=stdin, stdout=stdout, skip=["upwell", "upwell.*"], nosigint=True)
+        super().__init__(stdin=stdin, stdout=stdout, skip=["upwell", "upwell.*"], nosigint=True, readrc=False)
+        # As pdb does, but another user may have left one in the working directory.
+        for path in os.path.expanduser("~/.pdbrc"), ".pdbrc":
+            with contextlib.suppress(OSError), open(path, encoding="utf-8") as file:
+                if os.fstat(file.fileno()).st_uid == os.geteuid():
+                    self.rcLines.extend(file)
         self.use_rawinput = sys.stdin is not None and sys.stdin.isatty()
 
     def interaction(self, frame: FrameType | None, traceback: Any) -> None:
