@@ -5,9 +5,10 @@ user's. Only `upwell up` looked at who owned a folder.
 
 `upwell_link::private` now opens every key and folder. It refuses one whose descriptor belongs to neither this user nor root, a
 folder with an entry of another user's, and a path that leads through anything which another user owns in a folder that all may
-write to. The path is checked before anything is made.
+write to. The path is checked before anything is made. At first it missed another user's link in a folder that only a group may
+write to.
 
-Tests: `tests/bugs/security/node_takes_strangers_key.py` and `node_follows_strangers_symlink.py`, and those in
-`crates/link/src/private.rs`.
+Tests: `node_takes_strangers_key.py`, `node_follows_strangers_symlink.py` and `colleagues_link_redirects_a_write.py` in
+`tests/bugs/security`, and those in `crates/link/src/private.rs`.
 
 Cost: a colleague's key file must be copied before use, and a folder inside a colleague's `/tmp/project` is refused.

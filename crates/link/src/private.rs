@@ -10,6 +10,7 @@ use rustix::fs::{Access, access};
 
 const ROOT: u32 = 0;
 const WRITABLE_BY_ALL: u32 = 0o002;
+const WRITABLE_BY_GROUP: u32 = 0o020;
 
 /// Where this user's keys and clusters are: `$UPWELL_HOME`, or else `~/.upwell`.
 pub fn home() -> PathBuf {
@@ -17,8 +18,8 @@ pub fn home() -> PathBuf {
     std::env::var_os("UPWELL_HOME").map_or_else(default, PathBuf::from)
 }
 
-/// Refuses a path that another user owns, or that leads through something which another has left where all may write.
-/// The path need not exist, and nothing is changed.
+/// Refuses a path that another user owns, or that leads through something which another has left where all may write,
+/// or through another's link in a folder that a group shares. The path need not exist, and nothing is changed.
 pub fn check(path: &Path) -> io::Result<()> {
     if let Ok(found) = fs::metadata(path) {
         check_owner(path, &found)?;
@@ -28,7 +29,7 @@ pub fn check(path: &Path) -> io::Result<()> {
     for part in path.ancestors().chain(resolved.ancestors()) {
         let parent = part.parent().and_then(|parent| fs::metadata(parent).ok());
         if let (Some(parent), Ok(found)) = (parent, fs::symlink_metadata(part))
-            && parent.mode() & WRITABLE_BY_ALL != 0
+            && (parent.mode() & WRITABLE_BY_ALL != 0 || (found.is_symlink() && parent.mode() & WRITABLE_BY_GROUP != 0))
         {
             check_owner(part, &found)?;
         }
