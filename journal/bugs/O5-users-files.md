@@ -5,4 +5,7 @@ A node adopted any folder, changed its mode, and removed what looked like its ow
 Before it changes anything, or makes a key, it now refuses a folder that is not a node's and holds more than a key, a log or
 `lost+found`.
 
-Test: `tests/bugs/commands/node_dir_deletes_users_files.py`. It cost nothing.
+The sweeps of old recordings and of unpacked `working_dir`s likewise removed all that was old in their folders. Those can be
+`failures` and `packages` in `UPWELL_HOME`, if another user takes their usual names. They now remove only what has a name that they give.
+
+Tests: `tests/bugs/commands/node_dir_deletes_users_files.py` and `tests/bugs/security/stranger_turns_sweep_on_users_files.py`. It cost nothing.

@@ -9,6 +9,7 @@ import contextlib
 import fcntl
 import io
 import os
+import re
 import shutil
 import tempfile
 import time
@@ -26,6 +27,8 @@ if TYPE_CHECKING:
     from upwell._process import Package
 
 _UNUSED_LIFE_S = 600
+_OWN_NAME = re.compile(r"[0-9a-f]{32}-[0-9a-f]{32}(-\w+)?(\.gone)?")
+"""Of a folder, its draft or its remains. The shelf may be a folder that the user had already."""
 
 
 class _InUse(dict[Path, int]):
@@ -76,7 +79,7 @@ def _lock(folder: Path) -> bool:
 
 
 def _unpack(data: bytes, folder: Path) -> None:
-    draft = tempfile.mkdtemp(dir=folder.parent)
+    draft = tempfile.mkdtemp(prefix=f"{folder.name}-", dir=folder.parent)
     try:
         with zipfile.ZipFile(io.BytesIO(data)) as archive:
             for info in archive.infolist():
@@ -106,7 +109,7 @@ def _sync(tree: str) -> None:
 def _sweep(shelf: Path) -> None:
     for folder in shelf.iterdir():
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            if time.time() - folder.stat().st_mtime > _UNUSED_LIFE_S:
+            if _OWN_NAME.fullmatch(folder.name) and time.time() - folder.stat().st_mtime > _UNUSED_LIFE_S:
                 descriptor = os.open(folder, os.O_RDONLY)
                 stack.callback(os.close, descriptor)
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -11,6 +11,7 @@ use std::{cmp::Reverse, env, process, sync::Arc, time::Duration};
 use bytes::Bytes;
 use upwell_link::private;
 use upwell_node::Recording;
+use upwell_protocol::ObjectId;
 use upwell_protocol::codec::{self, FORMAT_VERSION};
 use upwell_protocol::debug::RECORDING_PIECE_BYTES;
 
@@ -18,6 +19,7 @@ use crate::blobs::Buffer;
 
 /// Set to 0, it has a node keep none.
 const SWITCH: &str = "UPWELL_RECORD_FAILURES";
+const DRAFT_PREFIX: &str = "draft.";
 const KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 60);
 const MAX_KEPT_BYTES: u64 = 2 << 30;
 const MAX_KEPT_FILES: usize = 1_000;
@@ -58,7 +60,7 @@ impl Recordings {
         if disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES + size_bytes {
             return Err(io::Error::other("the disk is nearly full"));
         }
-        let draft = self.0.join(format!("draft.{}", process::id()));
+        let draft = self.0.join(format!("{DRAFT_PREFIX}{}", process::id()));
         let mut file = File::create(&draft)?;
         file.write_all(&header)?;
         for blob in blobs {
@@ -70,6 +72,7 @@ impl Recordings {
 
     fn latest_first(&self) -> Vec<(PathBuf, Metadata)> {
         let entries = self.is_private().then(|| fs::read_dir(&self.0).ok()).flatten().into_iter().flatten().flatten();
+        let entries = entries.filter(|entry| entry.file_name().to_str().is_some_and(is_own_name));
         let mut files: Vec<_> = entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?))).collect();
         files.sort_by_key(|(_, file)| Reverse(file.modified().ok()));
         files
@@ -95,4 +98,10 @@ impl Recordings {
         file.take(RECORDING_PIECE_BYTES as u64).read_to_end(&mut piece).ok()?;
         Some(piece.into())
     }
+}
+
+/// The folder may be one that the user had already.
+fn is_own_name(name: &str) -> bool {
+    name.strip_prefix(DRAFT_PREFIX).is_some_and(|pid| pid.parse::<u32>().is_ok())
+        || name.split_once('-').is_some_and(|(_, id)| id.parse::<ObjectId>().is_ok())
 }
