@@ -121,7 +121,7 @@ class Parcel(NamedTuple):
     def of(payload: Incoming) -> Parcel:
         program, path, owners = loads(payload)
         # This machine may have lacked a folder under /tmp, and anybody may have made it since.
-        path = [entry for entry in path if _planters(entry) <= {os.geteuid(), *owners}]
+        path = [entry for entry in path if planters(entry) <= {os.geteuid(), *owners}]
         assert isinstance(payload, tuple)
         stream, *buffers = payload[2]
         return Parcel(program, _as_ray.localised(path), (VALUE_TAG, stream, buffers))
@@ -138,12 +138,12 @@ def _parcel(target: Any, program: Program) -> Outgoing:
     # The last two are complete by the time that the pickler comes to them.
     _, pieces, buffers, refs = pickler.payload((target, pickler.definitions, pickler.cells))
     path = [os.path.abspath(entry) for entry in sys.path]
-    _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(_planters, path)))))
+    _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(planters, path)))))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]
 
 
 @unrecorded()
-def _planters(entry: str) -> set[int]:
+def planters(entry: str) -> set[int]:
     """The users, but for root, who own a part of this path that lies in a folder where all may write."""
     owners = set()
     while (parent := os.path.dirname(entry)) != entry:

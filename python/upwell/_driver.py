@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from upwell import _environments, _options
+from upwell._code import planters
 from upwell._embedded import EmbeddedNode, Size
 from upwell._native import ObjectRef, Session, running_here
 from upwell._printing import Printer
@@ -292,7 +293,8 @@ def _is_run_ahead_configured() -> bool:
 
 def _connect(address: str | None, size: Size, namespace: str | None, log_to_driver: bool) -> Driver:
     job = os.urandom(16).hex()
-    program = Program(job, namespace or job, os.getcwd(), Environment(0, {})).changed()
+    program = Program(job, namespace or job, os.getcwd(), Environment(0, {}))
+    program = program.changed(directory_owners=tuple(sorted(planters(program.directory))))
     if address is not None:
         return Driver(address, program, None, log_to_driver)
     node = EmbeddedNode(size)

@@ -70,9 +70,11 @@ class Program(NamedTuple):
     """The job may run on one node only."""
     token: str = ""
     """Tells this from any other, and is the same on a replay."""
+    directory_owners: tuple[int, ...] = ()
+    """Of `directory` on the driver's machine, as `_code.planters` has them."""
 
     def changed(self, **fields: Any) -> Program:
-        job, namespace, _, environment, group, cores, on_divergence, is_pinned, _ = program = self._replace(**fields)
+        job, namespace, _, environment, group, cores, on_divergence, is_pinned, *_ = program = self._replace(**fields)
         seat = group and (group.id, group.captures)
         return program._replace(token=repr((job, namespace, environment.key, cores, on_divergence, is_pinned, seat)))
 

@@ -7,6 +7,7 @@ import importlib
 import os
 import sys
 
+from upwell._code import planters
 from upwell._native import Performer
 from upwell._process import Attachment, Package
 from upwell._worker import gpus
@@ -54,8 +55,10 @@ class Surroundings:
         folders = _unpack([environment.working_dir, *environment.modules], attachment)
         sys.path[:] = dict.fromkeys([*folders, *path, *sys.path])
         directory = folders[0] if environment.working_dir else program.directory
-        with contextlib.suppress(OSError):  # This machine may not have it, and most code does not care.
-            os.chdir(directory)
+        # This machine may not have it, and most code does not care. Or a stranger may have made it here.
+        if planters(directory) <= {os.geteuid(), *program.directory_owners}:
+            with contextlib.suppress(OSError):
+                os.chdir(directory)
         self._set_variables(environment.env_vars, folders, directory)
         importlib.invalidate_caches()
         self._is_entered = True
