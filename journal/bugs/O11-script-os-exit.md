@@ -6,4 +6,9 @@ thread, and flushes nothing. `os.exec*` runs the program as a child, and finishe
 Tests: `tests/bugs/commands/submit_reruns_script_that_exits.py`, and `tests/test_jobs.py`.
 One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`, and now does so by a signal.
 
-`exit()` in C code finishes the step too. Only `_exit()` in C code is still taken for a crash.
+`exit()` in C code finishes the step too.
+
+## Still open
+
+`_exit()` in C code is taken for a crash: `tests/bugs/commands/submit_reruns_script_that_exits_in_c.py`. No handler runs, and the
+session and the output end with the process. Its node learns the status, but could not save the output.

@@ -6,8 +6,16 @@ The command now asks every node for the tasks and actors of the job's driver, en
 find none. Detached actors stay. A node that ends a worker's actor or unfinished task also kills the descendants in its process
 group.
 
-Test: `tests/bugs/commands/stop_leaves_work_running.py`.
+At first it did not see the far end of a long queue, which is kept encoded, and it ended too much ([O15](O15-stop-ends-service.md)).
 
-Protocol: `Query::driver` and `Vitals::is_detached`. An actor's subprocesses now end with it, unless they have a group of their
-own. The log has no mark that a program has ended, so a task that is shelved far back in another program's long queue can be
-missed, and so can a subprocess whose parent has gone.
+Tests: `stop_leaves_work_running.py` and `stop_misses_long_queue.py` in `tests/bugs/commands`.
+
+Protocol: `Query::driver`. An actor's subprocesses now end with it, unless they have a group of their own. A round ends at most
+2,000 tasks in each shard, and after 300 rounds the command says that work may be left.
+
+## Still open
+
+A subprocess whose parent has gone, as after `sh -c 'server &'`, is no longer a descendant, and runs until its node ends:
+`tests/bugs/commands/stop_leaves_orphan_running.py`. A process group for each script would find it. That was begun and dropped, since
+the one group of all workers is what lets a node end their leftovers when it exits, or when its template dies. Adopting orphans would
+leave zombies in the script's process, which then could have no snapshot. It needs a cgroup for each worker.

@@ -7,3 +7,7 @@ keeps a client from taking a node in another network namespace for its own.
 
 Test: `tests/bugs/security/unix_socket_flood_freezes_node.py`. Under its flood 392 tasks ended in 10 s, where none did before. So
 a stranger can still slow a node, and the start of its workers.
+
+## Still open
+
+That slowing. It is no more than another user can do by keeping the cores busy, and no program can tell the two apart.

@@ -1,0 +1,36 @@
+# Bug G12: open.
+"""An actor keeps the path of a file of its `working_dir`, on a machine where another user has taken the usual
+folder's name. Its node dies, and on the others the files have another path. It should still find it."""
+
+from _tools import *
+
+
+@ray.remote
+class Reader:
+    def __init__(self):
+        self.path, self.count = Path("rows.txt").absolute(), 0
+
+    def next(self):
+        time.sleep(0.2)
+        self.count += 1
+        return int(self.path.read_text().split()[self.count - 1])
+
+
+def main():
+    address = up(3)
+    ray.init(address=address)
+    rows = folder_with({"rows.txt": "".join(f"{row}\n" for row in range(100))})
+    home, theirs = tempfile.mkdtemp(dir=DIR), tempfile.mkdtemp(dir=DIR)
+    os.chown(theirs, 65534, 65534)
+    os.makedirs(usual := f"/tmp/upwell-packages-{os.getuid()}", 0o700, exist_ok=True)
+    taken = "unshare", "--mount", "sh", "-c", f'mount --bind {theirs} {usual} && exec "$@"', "sh"
+    node = join(address, "--cpus", 2, "--key-file", f"{DIR}/cluster.key", before=taken, UPWELL_HOME=home)
+    reader = Reader.options(scheduling_strategy=on(node), runtime_env={"working_dir": rows}).remote()
+    get([reader.next.remote() for _ in range(25)])
+    kill(node)
+    if not CONTROL:
+        shutil.rmtree(home)  # It was on that machine.
+    return differs(answer(reader.next.remote()), 25)
+
+
+run(main)
