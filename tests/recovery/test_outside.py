@@ -395,3 +395,43 @@ def test_a_command_may_be_given_its_variables_as_bytes(testbed):
     run = upwell.remote(lambda: subprocess.check_output("echo $WORD", shell=True, env={b"WORD": b"said"}))
     assert upwell.get(run.remote()) == b"said\n"
     assert upwell.get(upwell.remote(lambda: shutil.rmtree.avoids_symlink_attacks).remote())
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_folders_that_were_moved_or_removed_are_there_for_native_code(testbed, folder, is_published):
+    def work():
+        os.makedirs(folder / "stage" / "tables")
+        sqlite3.connect(folder / "stage" / "tables" / "first").execute("create table rows (x)")
+        os.rename(folder / "stage", folder / "done") if is_published else shutil.rmtree(folder / "stage")
+
+    once(testbed, work, lambda: (folder / "done" / "later").touch() if is_published else None)
+    assert {path.name for path in folder.rglob("*")} == ({"done", "tables", "first", "later"} if is_published else set())
+
+
+@pytest.mark.parametrize("journal", ["delete", "wal"])
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_temporary_database_is_begun_afresh_unless_others_may_have_written(testbed, folder, journal, is_shared):
+    def insert(path):
+        (database := sqlite3.connect(path, isolation_level=None)).execute("insert or ignore into rows values (2)")
+        database.close()
+
+    @upwell.remote
+    def count():
+        with tempfile.TemporaryDirectory(dir=folder) as scratch:
+            database = sqlite3.connect(f"{scratch}/rows", isolation_level=None)
+            database.execute(f"pragma journal_mode = {journal}")
+            database.execute(f"create table {'if not exists' * is_shared} rows (x unique)")
+            if is_shared:
+                upwell.get(upwell.remote(insert).remote(f"{scratch}/rows"))
+            else:
+                database.execute("insert into rows values (2)")
+            with upwell.unrecorded():
+                (folder / "waiting").touch()
+                until((folder / "killed").exists)
+            return database.execute("select x from rows").fetchall()
+
+    ref = count.remote()
+    until((folder / "waiting").exists)
+    testbed.kill_node_of("count")
+    (folder / "killed").touch()
+    assert upwell.get(ref) == [(2,)]

@@ -41,6 +41,7 @@ class _Intent(NamedTuple):
 
     is_possible: bool
     is_into_folder: bool
+    missing_folders: tuple[str, ...]
 
 
 class _Done(NamedTuple):
@@ -87,6 +88,8 @@ class _Change:
     def make(self, request: Request) -> Any:
         done: _Done = request.outcome() if request.is_logged else self._make_now(request)
         if done.token:
+            for folder in request.intent.missing_folders:
+                disks.note_creation(folder, site_of(done.token, folder), is_logged=request.is_logged)
             disks.note_creation(self._path, done.token, is_logged=request.is_logged)
         if request.is_logged:
             self._make_if_lost(done.disk)
@@ -105,7 +108,8 @@ class _Change:
         if not is_idle:
             with unrecorded():
                 is_possible = disks.exists(self._removed) if self._removed else not was_there
-                intent = _Intent(is_possible, self._name == "move" and os.path.isdir(self._path))
+                missing = disks.missing_folders(self._path) if is_folder else ()
+                intent = _Intent(is_possible, self._name == "move" and os.path.isdir(self._path), missing)
             request.begin(intent)
 
         def change() -> _Done:

@@ -2,15 +2,18 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
+import os
 import sys
+from types import FrameType
 from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import attached, process, thread
-from upwell._recording import site_of
+from upwell._recording import site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import sites
+from upwell._worker.inputs import disks, outside, sites
 
 _SITE = site_of("the time in SQLite")
 _EPOCH_IN_JULIAN_MS = 210_866_760_000_000
@@ -44,12 +47,26 @@ def _adapt(native: Any) -> None:
 
         if not is_clock_recorded:
             _warn_of_clock()
+        if (asker := outside.asker()) and (path := outside.path_of(database)) and disks.is_temporary(path):
+            _begin_afresh(asker[0], path)
         return connections.connect(real, database, args, options)
 
     replacement = sites.replace(native, "connect", connect)
     for module in filter(None, map(sys.modules.get, ("sqlite3", "sqlite3.dbapi2"))):
         if getattr(module, "connect", None) is real:
             vars(module)["connect"] = replacement
+
+
+def _begin_afresh(frame: FrameType, path: str) -> None:
+    """A replay runs every statement again, so it must not find the tables of its lost attempt."""
+    request = outside.Request(sites.at(frame, "database", path))
+    if not request.is_logged:
+        if request.carry_out(lambda: not (disks.exists(path) and os.path.getsize(path))):
+            outside.save()
+    elif request.outcome() and disks.remake_if_unshared(path):
+        for suffix in "-journal", "-wal", "":
+            with unrecorded(), contextlib.suppress(OSError):
+                os.truncate(path + suffix, 0)
 
 
 def _warn_of_clock() -> None:

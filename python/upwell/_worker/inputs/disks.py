@@ -1,7 +1,7 @@
 """Tells whether a change that is in the log is still in effect, so that a replay may leave it out.
 
 It is not if it was made on a disk that this machine does not have. Nor is it in a *scratch* file or folder, which the
-step made and has itself removed since. A replay makes those again, since native code may use them in between.
+step made and has itself removed or moved since. A replay makes those again, since native code may use them in between.
 """
 
 from __future__ import annotations
@@ -10,8 +10,10 @@ import contextlib
 import functools
 import os
 import zlib
+from collections.abc import Iterable
 from os import close, fsync, lstat, stat, statvfs
 from os import open as open_for_real
+from stat import S_ISDIR
 
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
@@ -29,6 +31,8 @@ is_guarded = False
 _creations: dict[str, tuple[int, bool]] = {}
 """By path, the site at which its removal is to be noted, and whether it is temporary."""
 _remade: set[str] = set()
+_unshared: set[str] = set()
+"""The temporary files and folders of a replay that no logged call has followed, so that nobody else knows of them."""
 
 
 def disk_of(path: str) -> Disk:
@@ -68,7 +72,22 @@ def is_lost(path: str, disk: Disk) -> bool:
 
 
 def is_remade(path: str) -> bool:
-    return any(f"{os.path.normpath(path)}{os.sep}".startswith(each + os.sep) for each in _remade.copy())
+    return _is_within(path, _remade.copy())
+
+
+def is_temporary(path: str) -> bool:
+    return _is_within(path, (each for each, (_, is_temporary) in _creations.copy().items() if is_temporary))
+
+
+def remake_if_unshared(path: str) -> bool:
+    """Returns whether the caller may empty it. What the log says was done to it is then done again."""
+    if is_unshared := _is_within(path, _unshared.copy()) and not Recorder.is_replaying():
+        _remade.add(os.path.normpath(path))
+    return is_unshared
+
+
+def _is_within(path: str, others: Iterable[str]) -> bool:
+    return any(f"{os.path.normpath(path)}{os.sep}".startswith(each + os.sep) for each in others)
 
 
 def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool = False) -> None:
@@ -78,19 +97,22 @@ def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool 
         _creations.pop(next(iter(_creations.copy())), None)
     if is_logged and recall(site) and not exists(path):
         _remade.add(path)
+    elif is_logged and is_temporary and not Recorder.is_replaying():
+        _unshared.add(path)
 
 
 def note_removal(path: str, *, is_move: bool) -> None:
-    """Before it is made. Others may be waiting for what is moved, unless it has a temporary name."""
+    """Before it is made. Others may write to the name of a file that is moved, unless that is a temporary one."""
     site, is_temporary = _creations.pop(os.path.normpath(path), (0, False))
-    if site and (is_temporary or not is_move):
+    if site and (is_temporary or not is_move or _is_folder(path)):
         record(site, None)
 
 
 def forget(path: str) -> None:
     """A replay has come to its removal."""
     _creations.pop(os.path.normpath(path), None)
-    _remade.discard(os.path.normpath(path))
+    for paths in _remade, _unshared:
+        paths.difference_update([each for each in paths.copy() if _is_within(each, [os.path.normpath(path)])])
 
 
 def exists(path: str) -> bool:
@@ -99,6 +121,19 @@ def exists(path: str) -> bool:
     except (OSError, ValueError):
         return False
     return True
+
+
+def missing_folders(path: str) -> tuple[str, ...]:
+    """Those above it."""
+    folder = os.path.dirname(os.path.normpath(path))
+    return () if not folder or exists(folder) else (*missing_folders(folder), folder)
+
+
+def _is_folder(path: str) -> bool:
+    try:
+        return S_ISDIR(lstat(path).st_mode)
+    except (OSError, ValueError):
+        return False
 
 
 def sync(file: str | int) -> None:
