@@ -435,3 +435,18 @@ def test_a_temporary_database_is_begun_afresh_unless_others_may_have_written(tes
     testbed.kill_node_of("count")
     (folder / "killed").touch()
     assert upwell.get(ref) == [(2,)]
+
+
+def test_a_package_can_be_imported_without_the_module_in_it_that_saves_files(testbed, folder):
+    (folder / "safetensors").mkdir()
+    (folder / "safetensors" / "__init__.py").touch()
+    (folder / "safetensors" / "numpy.py").write_text("def save_file(text, filename): return text")
+
+    @upwell.remote
+    def save():
+        sys.path.insert(0, str(folder))
+        from safetensors.numpy import save_file
+
+        return save_file("saved", folder / "model")
+
+    assert upwell.get(save.remote()) == "saved"

@@ -20,7 +20,7 @@ from upwell._worker.inputs.outside import Request
 _CHANGES = {
     "os": "mkdir makedirs remove unlink rmdir rename replace symlink link truncate chmod chown utime mkfifo",
     "shutil": "rmtree move copy copy2 copyfile copytree",
-    "pathlib.Path": "mkdir touch unlink rmdir rename replace symlink_to hardlink_to chmod",
+    "pathlib:Path": "mkdir touch unlink rmdir rename replace symlink_to hardlink_to chmod",
     "torch": "save",
     "safetensors.torch": "save_file",
     "safetensors.numpy": "save_file",

@@ -16,9 +16,9 @@ from upwell._worker.inputs.sites import Author
 
 _QUESTIONS = {
     "os": "listdir stat lstat access readlink scandir",
-    "os.path": "exists lexists isfile isdir islink getsize getmtime realpath",
+    "os:path": "exists lexists isfile isdir islink getsize getmtime realpath",
     "glob": "glob iglob",
-    "pathlib.Path": "exists is_file is_dir is_symlink stat lstat iterdir glob rglob resolve readlink",
+    "pathlib:Path": "exists is_file is_dir is_symlink stat lstat iterdir glob rglob resolve readlink",
 }
 _OF_PRESENCE = "exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"
 _KERNEL_FOLDERS = "/proc/", "/sys/", "/dev/"
@@ -30,9 +30,11 @@ def install() -> None:
 
 
 def replace_all(table: dict[str, str], wrap: Callable[[Any, str], Any]) -> None:
+    """A key of the table is a module, or `module:attribute`. Another version of a library may lack a name."""
+
     def replace(owner_name: str, names: str, module: Any) -> None:
-        owner = functools.reduce(getattr, owner_name.split(".")[1:], module)
-        for name in names.split():
+        owner = functools.reduce(lambda it, name: getattr(it, name, None), owner_name.split(":")[1:], module)
+        for name in filter(functools.partial(hasattr, owner), names.split()):
             real = getattr(owner, name)
             stand_in = sites.replace(owner, name, wrap(real, name))
             if name == "rmtree":
@@ -42,7 +44,7 @@ def replace_all(table: dict[str, str], wrap: Callable[[Any, str], Any]) -> None:
                     able.add(stand_in)
 
     for owner_name, names in table.items():
-        when_imported(owner_name.partition(".")[0], functools.partial(replace, owner_name, names))
+        when_imported(owner_name.partition(":")[0], functools.partial(replace, owner_name, names))
 
 
 def is_logged(path: str, author: Author, is_change: bool = False) -> bool:
