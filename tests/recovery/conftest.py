@@ -1,5 +1,6 @@
 """The fixture that every test of recovery uses."""
 
+import pathlib
 import sys
 
 import cloudpickle
@@ -30,3 +31,9 @@ def testbed(idle_testbed):
     """Three real nodes and this process as their driver. The test fails on a warning, unless it asks for them."""
     idle_testbed.start()
     return idle_testbed
+
+
+@pytest.fixture
+def folder(testbed):
+    (path := pathlib.Path(testbed.cluster.directory, "files")).mkdir()
+    return path

@@ -28,12 +28,6 @@ from support import until
 from .test_inputs import Sink, append, interrupted, run_through_a_death
 
 
-@pytest.fixture
-def folder(testbed):
-    (path := pathlib.Path(testbed.cluster.directory, "files")).mkdir()
-    return path
-
-
 def once(testbed, work, meanwhile=lambda: None):
     """What `work` returns in a task that is killed after it. Its replay must return the same."""
 
@@ -405,12 +399,14 @@ def test_folders_that_were_moved_or_removed_are_there_for_native_code(testbed, f
         os.rename(folder / "stage", folder / "done") if is_published else shutil.rmtree(folder / "stage")
 
     once(testbed, work, lambda: (folder / "done" / "later").touch() if is_published else None)
-    assert {path.name for path in folder.rglob("*")} == ({"done", "tables", "first", "later"} if is_published else set())
+    assert {path.name for path in folder.rglob("*")} == (
+        {"done", "tables", "first", "later"} if is_published else set()
+    )
 
 
 @pytest.mark.parametrize("journal", ["delete", "wal"])
 @pytest.mark.parametrize("is_shared", [False, True])
-def test_a_temporary_database_is_begun_afresh_unless_others_may_have_written(testbed, folder, journal, is_shared):
+def test_a_temporary_database_goes_on_from_where_it_was(testbed, folder, journal, is_shared):
     def insert(path):
         (database := sqlite3.connect(path, isolation_level=None)).execute("insert or ignore into rows values (2)")
         database.close()

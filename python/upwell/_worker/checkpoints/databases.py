@@ -53,6 +53,7 @@ def reduce_connection(connection: Any) -> tuple[Any, ...]:
         raise _refuse(f"has been given {setup.obstacle}()")
     if connection.in_transaction:
         raise _refuse("is in a transaction: commit() before the call ends")
+    connection.go_live()
     (_, _, path), *others = _ask(connection, "pragma database_list")
     if any(name != "temp" or _ask(connection, "select 1 from temp.sqlite_master") for _, name, _ in others):
         raise _refuse("has temporary tables or attached databases")
@@ -118,7 +119,8 @@ def _closed() -> Any:
 def reduce_cursor(cursor: Any) -> tuple[Any, ...]:
     if type(cursor).__module__ not in ("sqlite3", "upwell._worker.inputs.connections"):
         raise _refuse("has a cursor of its user's own class")
-    if cursor.description and any(type(it).__name__ == "Statement" for it in gc.get_referents(cursor)):
+    is_stepping = cursor.description and any(type(it).__name__ == "Statement" for it in gc.get_referents(cursor))
+    if is_stepping or (hasattr(cursor, "has_rows") and cursor.has_rows()):
         raise _refuse("has a cursor with rows still to give: fetchall() before the call ends")
     last = {name: getattr(cursor, name) for name in ("description", "rowcount", "lastrowid")}
     try:
@@ -130,9 +132,14 @@ def reduce_cursor(cursor: Any) -> tuple[Any, ...]:
 
 def _cursor(connection: Any, last: dict[str, Any], is_open: bool, row_factory: Any, array_size: int) -> Any:
     from upwell._worker.inputs.connections import RestoredCursor
+    from upwell._worker.inputs.file_connections import Connection, Cursor
 
-    cursor = RestoredCursor(connection)
-    cursor.last, cursor.row_factory, cursor.arraysize = last, row_factory, array_size
+    cursor: Any = (Cursor if isinstance(connection, Connection) else RestoredCursor)(connection)
+    if isinstance(cursor, Cursor):
+        vars(cursor).update(last)
+    else:
+        cursor.last = last
+    cursor.row_factory, cursor.arraysize = row_factory, array_size
     if not is_open and not connection._setup.is_closed:
         cursor.close()
     return cursor

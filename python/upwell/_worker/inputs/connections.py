@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import _sqlite3
+import functools
 import random
 from collections.abc import Callable
 from typing import Any
 
-from upwell._worker.inputs import sqlite_functions
+from upwell._worker.inputs import outside, sqlite_functions
 
 _OPTIONS = "timeout", "detect_types", "isolation_level", "check_same_thread", "factory", "cached_statements", "uri"
 _REPEATABLE = (
@@ -70,9 +71,20 @@ class Connection(_sqlite3.Connection):
     def total_changes(self) -> int:
         return super().total_changes + self._setup.earlier_changes
 
+    def backup(self, target: Any, **options: Any) -> None:
+        self.go_live()
+        back_up = functools.partial(super().backup, target, **options)
+        asker = outside.asker()
+        target.restore_from(asker and asker[0], back_up) if hasattr(target, "restore_from") else back_up()
+
+    def go_live(self) -> None:
+        """What comes next needs the real connection to be as the code believes."""
+
 
 def _noting(name: str) -> Callable[..., Any]:
     def method(self: Connection, *args: Any, **keywords: Any) -> Any:
+        if name == "blobopen":
+            self.go_live()
         result = getattr(_sqlite3.Connection, name)(self, *args, **keywords)
         if name in _UNREPEATABLE:
             self._setup.obstacle = name
@@ -90,13 +102,13 @@ for _name in _REPEATABLE + _UNREPEATABLE:
         setattr(Connection, _name, _noting(_name))
 
 
-def connect(real: Callable[..., Any], database: Any, args: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
-    options = dict(zip(_OPTIONS, args, strict=False), **keywords)
-    if options.get("factory", _sqlite3.Connection) is not _sqlite3.Connection:
-        return Dice().open(lambda: real(database, *args, **keywords))
-    options.pop("factory", None)
+def options_of(args: tuple[Any, ...], keywords: dict[str, Any]) -> dict[str, Any]:
+    return dict(zip(_OPTIONS, args, strict=False), **keywords)
+
+
+def connect(real: Callable[..., Any], database: Any, options: dict[str, Any], kind: type[Connection]) -> Any:
     dice = Dice()
-    connection = dice.open(lambda: real(database, factory=Connection, **options))
+    connection = dice.open(lambda: real(database, factory=kind, **options))
     connection._setup = Setup(database, options, dice)
     return connection
 

@@ -2,16 +2,14 @@
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
 import os
 import sys
-from types import FrameType
 from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import attached, process, thread
-from upwell._recording import site_of, unrecorded
+from upwell._recording import site_of
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import disks, outside, sites
 
@@ -42,14 +40,17 @@ def install() -> None:
 def _adapt(native: Any) -> None:
     is_clock_recorded, real = _record_clock(native), native.connect
 
-    def connect(database: Any, *args: Any, **options: Any) -> Any:
+    def connect(database: Any, *args: Any, **keywords: Any) -> Any:
         from upwell._worker.inputs import connections  # Its class is built on SQLite's.
 
         if not is_clock_recorded:
             _warn_of_clock()
-        if (asker := outside.asker()) and (path := outside.path_of(database)) and disks.is_temporary(path):
-            _begin_afresh(asker[0], path)
-        return connections.connect(real, database, args, options)
+        options = connections.options_of(args, keywords)
+        if (factory := options.pop("factory", native.Connection)) is not native.Connection:
+            return connections.Dice().open(lambda: real(database, factory=factory, **options))
+        if path := _file_of(database, is_uri=bool(options.get("uri"))):
+            return _connect_to_file(real, outside.asker(), database, path, options)
+        return connections.connect(real, database, options, connections.Connection)
 
     replacement = sites.replace(native, "connect", connect)
     for module in filter(None, map(sys.modules.get, ("sqlite3", "sqlite3.dbapi2"))):
@@ -57,16 +58,34 @@ def _adapt(native: Any) -> None:
             vars(module)["connect"] = replacement
 
 
-def _begin_afresh(frame: FrameType, path: str) -> None:
-    """A replay runs every statement again, so it must not find the tables of its lost attempt."""
-    request = outside.Request(sites.at(frame, "database", path))
-    if not request.is_logged:
-        if request.carry_out(lambda: not (disks.exists(path) and os.path.getsize(path))):
-            outside.save()
-    elif request.outcome() and disks.remake_if_unshared(path):
-        for suffix in "-journal", "-wal", "":
-            with unrecorded(), contextlib.suppress(OSError):
-                os.truncate(path + suffix, 0)
+def _file_of(database: Any, *, is_uri: bool) -> str | None:
+    name = os.fsdecode(database) if isinstance(database, str | bytes | os.PathLike) else ""
+    if is_uri and name.startswith("file:"):
+        from urllib.parse import unquote, urlsplit
+
+        parts = urlsplit(name)
+        name = "" if "mode=memory" in parts.query or "vfs=memdb" in parts.query else unquote(parts.path)
+    return None if name in ("", ":memory:") else outside.path_of(name)
+
+
+def _connect_to_file(real: Any, asker: Any, database: Any, path: str, options: dict[str, Any]) -> Any:
+    from upwell._worker.inputs import connections, file_connections, statements
+
+    def connect(database: Any) -> Any:
+        connection = connections.connect(real, database, options, file_connections.Connection)
+        connection._session = statements.Session(path, is_gone=database == ":memory:")
+        return connection
+
+    if not asker:
+        return connect(database)
+    was_there, request = disks.exists(path), outside.Request(sites.at(asker[0], "database", path))
+    if request.is_logged:
+        is_lost = disks.is_lost(path, request.outcome())
+        return connect(database if was_there or is_lost else ":memory:")
+    connection = request.carry_out(lambda: connect(database), lambda it: it._session.disk)
+    if not was_there:
+        disks.sync(os.path.dirname(path))
+    return connection
 
 
 def _warn_of_clock() -> None:

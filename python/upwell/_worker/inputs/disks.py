@@ -31,8 +31,6 @@ is_guarded = False
 _creations: dict[str, tuple[int, bool]] = {}
 """By path, the site at which its removal is to be noted, and whether it is temporary."""
 _remade: set[str] = set()
-_unshared: set[str] = set()
-"""The temporary files and folders of a replay that no logged call has followed, so that nobody else knows of them."""
 
 
 def disk_of(path: str) -> Disk:
@@ -75,17 +73,6 @@ def is_remade(path: str) -> bool:
     return _is_within(path, _remade.copy())
 
 
-def is_temporary(path: str) -> bool:
-    return _is_within(path, (each for each, (_, is_temporary) in _creations.copy().items() if is_temporary))
-
-
-def remake_if_unshared(path: str) -> bool:
-    """Returns whether the caller may empty it. What the log says was done to it is then done again."""
-    if is_unshared := _is_within(path, _unshared.copy()) and not Recorder.is_replaying():
-        _remade.add(os.path.normpath(path))
-    return is_unshared
-
-
 def _is_within(path: str, others: Iterable[str]) -> bool:
     return any(f"{os.path.normpath(path)}{os.sep}".startswith(each + os.sep) for each in others)
 
@@ -97,8 +84,6 @@ def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool 
         _creations.pop(next(iter(_creations.copy())), None)
     if is_logged and recall(site) and not exists(path):
         _remade.add(path)
-    elif is_logged and is_temporary and not Recorder.is_replaying():
-        _unshared.add(path)
 
 
 def note_removal(path: str, *, is_move: bool) -> None:
@@ -111,8 +96,7 @@ def note_removal(path: str, *, is_move: bool) -> None:
 def forget(path: str) -> None:
     """A replay has come to its removal."""
     _creations.pop(os.path.normpath(path), None)
-    for paths in _remade, _unshared:
-        paths.difference_update([each for each in paths.copy() if _is_within(each, [os.path.normpath(path)])])
+    _remade.difference_update([each for each in _remade.copy() if _is_within(each, [os.path.normpath(path)])])
 
 
 def exists(path: str) -> bool:

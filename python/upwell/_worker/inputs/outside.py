@@ -155,11 +155,11 @@ def save_news() -> None:
         save()
 
 
-def asker() -> tuple[FrameType, Author] | None:
+def asker(depth: int = 1) -> tuple[FrameType, Author] | None:
     """For a stand-in: the frame that called it, and whose code that is working for. None if nothing is to be logged."""
     if not Recorder.is_recording():
         return None
-    frame = caller = sys._getframe(1).f_back
+    frame = caller = sys._getframe(depth).f_back
     while frame and (sites.is_by(frame, Author.STANDARD_LIBRARY) or frame.f_code.co_name == _OPEN):
         frame = frame.f_back
     if caller is None or sites.is_importing(caller):

@@ -1,0 +1,18 @@
+# F10: a replay ran its SQLite statements again
+
+**How it showed.** Two tasks claimed jobs from a table. After a death four of 120 were never reported. Two that counted in a `diskcache` reported 148 totals for 120.
+
+**Cause.** SQLite reads and writes in C, so nothing was recorded. Only an actor's answered calls were safe, by a checkpoint with each reply.
+
+**Fix.** Each statement to a file is a request, and is logged with its rows (`_worker/inputs/statements.py`). A replay runs only those whose effect died with the
+connection: pragmas, temporary tables, and the transaction that was open. A commit is saved as begun. If the attempt died in the act, the transaction is run again, and
+is taken to have been committed if it comes out otherwise than it did, as an insert then does.
+
+Emptying a temporary database for the replay was tried first. It served no database that others could see.
+
+**Tests.** `tests/recovery/test_databases.py`, and `sqlite_job_queue` in `chaos/ordinary`.
+
+**Cost.** Two saves for a commit, and one for a statement that commits by itself. Rows are fetched a megabyte ahead.
+
+**What no engine can give.** A death in the act of committing leaves no sign of who made a change. An update whose outcome is the same a second time, or a statement that commits by
+itself, may then be made twice. A transaction that a third party has overtaken is taken to be committed, and the user is told.

@@ -1,0 +1,274 @@
+"""Statements to a SQLite file. One that is in the log is not run again, and a replay is given its rows.
+
+A transaction that was open at the death has been rolled back. So a replay holds its statements back, and runs them
+when it comes to one that is not in the log.
+"""
+
+from __future__ import annotations
+
+import _sqlite3
+import collections
+import re
+from collections.abc import Iterator
+from types import FrameType
+from typing import Any, NamedTuple
+
+from upwell._native import Recorder
+from upwell._process import attached, thread
+from upwell._recording import site_of, unrecorded
+from upwell._worker.inputs import disks, outside, sites
+from upwell._worker.inputs.outside import Request
+
+_BATCH_BYTES, _VALUE_BYTES = 1 << 20, 8
+_READS = "select", "values", "with", "explain", "pragma", "begin", "savepoint", "rollback", "attach", "detach", ""
+_COMMITS = "commit", "end", "release"
+_INSERTS = "insert", "replace"
+_OPENERS = *_INSERTS, "update", "delete"
+"""Python begins a transaction for these."""
+_VERB = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*(\w*)", re.DOTALL)
+_NAME = r"""\s+(?:if\s+(?:not\s+)?exists\s+)?["'`\[]?(\w+)"""
+_TARGET = re.compile(rf"\b(?:into|update(?:\s+or\s+\w+)?|delete\s+from|table|view|trigger|on){_NAME}", re.IGNORECASE)
+_TEMPORARY = re.compile(
+    rf"(?:create\s+temp\w*\s+\w+|attach\b.*(?::memory:|'').*\bas){_NAME}|\stemp\.(\w+)", re.IGNORECASE
+)
+_LASTING_PRAGMA = re.compile(r"(user_version|schema_version|application_id)\s*[=(]", re.IGNORECASE)
+
+_ahead: dict[tuple[Any, ...], collections.deque[Outcome]] = {}
+"""Outcomes that were taken from the log in search of another."""
+
+
+class Statement(NamedTuple):
+    method: str
+    text: str = ""
+    parameters: Any = ()
+
+    @property
+    def verb(self) -> str:
+        return _VERB.match(self.text)[1].lower() if self.method.startswith("execute") else self.method  # type: ignore[index]
+
+
+class Outcome(NamedTuple):
+    rows: Any = ()
+    has_more: bool = False
+    description: Any = None
+    rowcount: int = -1
+    lastrowid: int | None = None
+    error: Exception | None = None
+    in_transaction: bool = False
+    changes: int = 0
+    disk: disks.Disk = ()
+    checksum: int = 0
+
+
+class Session:
+    """Of one connection."""
+
+    def __init__(self, path: str, *, is_gone: bool) -> None:
+        self.path, self.disk = path, disks.disk_of(path)
+        self.held: list[tuple[Statement, Outcome]] = []
+        self.skipped_changes = 0
+        self._is_gone = is_gone
+        """The file has been removed since, and the connection has a database in memory in its place."""
+        self._has_written = False
+        """In the open transaction."""
+        self._last_skipped: Outcome | None = None
+        self._private = {"temp"}
+        """The names of the tables and databases that end with the connection."""
+
+    def run(self, connection: Any, frame: FrameType | None, statement: Statement) -> tuple[Outcome, Any]:
+        """Also returns the cursor that has the rest of the rows, if there is one."""
+        verb = statement.verb
+        if frame is None:
+            self.go_live(connection)
+            outcome, cursor = self._execute(connection, statement)
+        else:
+            may_write = verb not in _READS or statement.method == "executescript" or _is_lasting(statement)
+            if may_write and not connection.in_transaction and not _opens_transaction(connection, verb):
+                outside.save_news()
+            self._has_written |= may_write
+            outcome, cursor = self._run_once(connection, frame, statement)
+        self._has_written &= outcome.in_transaction
+        if outcome.error:
+            raise outcome.error
+        return outcome, cursor
+
+    def _run_once(self, connection: Any, frame: FrameType, statement: Statement) -> tuple[Outcome, Any]:
+        found, checksum = self._find(frame, statement.method, statement.text, parameters=statement.parameters)
+        if isinstance(found, Outcome):
+            self._skip(connection, statement, found)
+            return found, None
+        is_commit = statement.verb in _COMMITS and self._has_written
+        if self.go_live(connection, may_be_committed=is_commit and found.intent == checksum):
+            outcome, cursor = Outcome(disk=self.disk), None
+        else:
+            if is_commit:
+                found.begin(checksum)
+            with unrecorded():
+                outcome, cursor = self._execute(connection, statement)
+        found.end(outcome._replace(checksum=checksum))
+        self._has_written |= outcome.changes > 0
+        if self._has_written and not outcome.in_transaction and not found.was_begun:
+            outside.save()
+        return outcome, cursor
+
+    def _find(self, frame: FrameType, *what: object, parameters: Any) -> tuple[Outcome | Request, int]:
+        """The parameters are not part of the site, since a step may have millions of them."""
+        site, branch = sites.at(frame, self.path, *what), Recorder.branch()
+        checksum = site_of(outside.describe(sorted(parameters.items()) if type(parameters) is dict else parameters))
+        track = site, branch and branch.step, branch and branch.id
+        if waiting := _ahead.get((*track, checksum)):
+            return waiting.popleft(), checksum
+        while (request := Request(site)).is_logged:
+            if (outcome := request.outcome()).checksum == checksum:
+                return outcome, checksum
+            _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
+        return request, checksum
+
+    def _execute(self, connection: Any, statement: Statement) -> tuple[Outcome, Any]:
+        method, text, parameters = statement
+        before, cursor, outcome = connection.total_changes, None, Outcome()
+        try:
+            if method == "backup":
+                parameters()
+            elif not method.startswith("execute"):
+                getattr(_sqlite3.Connection, method)(connection)
+            else:
+                cursor = _sqlite3.Cursor(connection)
+                getattr(cursor, method)(text, *[parameters] * (method != "executescript"))
+                batch = _batch_of(cursor) if statement.verb in _READS else (cursor.fetchall(), False)
+                outcome = Outcome(*batch, cursor.description, cursor.rowcount, cursor.lastrowid)
+        except Exception as error:
+            outcome = Outcome(error=error)
+        has_ended = (
+            method in ("commit", "rollback") and not outcome.error
+        )  # `autocommit=False` begins the next at once.
+        state = _is_in_transaction(connection) and not has_ended, connection.total_changes - before, self.disk
+        return Outcome(*outcome[:6], *state), cursor if outcome.has_more else None
+
+    def more_rows(
+        self, connection: Any, frame: FrameType | None, query: Statement, cursor: Any, last: Any, count: int
+    ) -> tuple[Outcome, Any]:
+        """`count` rows have been given, of which `last` was the last."""
+        found, checksum = self._find(frame, query.text, count, parameters=query.parameters) if frame else (None, 0)
+        if isinstance(found, Outcome):
+            return found, None
+        if cursor is None:
+            self.go_live(connection)
+        with unrecorded():
+            if cursor is None:
+                cursor = _sqlite3.Cursor(connection).execute(query.text, query.parameters)
+                if [row for _, row in zip(range(count), cursor, strict=False)][count - 1 :] != [last]:
+                    outside.report_change(f"a long query's result in {self.path}")
+            outcome = Outcome(*_batch_of(cursor), checksum=checksum)
+        if found:
+            found.end(outcome)
+        return outcome, cursor
+
+    def _skip(self, connection: Any, statement: Statement, outcome: Outcome) -> None:
+        if self._is_gone or disks.is_lost(self.path, outcome.disk):
+            with unrecorded():
+                if not (outcome.error and _is_busy(outcome.error)):
+                    self._execute(connection, statement)
+            return
+        self.held.append((statement, outcome))
+        self.skipped_changes += outcome.changes
+        if outcome.lastrowid is not None:
+            self._last_skipped = outcome
+        if not outcome.in_transaction:
+            held, self.held = self.held, []
+            with unrecorded():
+                _sqlite3.Connection.rollback(connection)
+                for each, _ in held if statement.verb != "rollback" and not outcome.error else ():
+                    for part in filter(self._is_private, _parts_of(each)):
+                        self.skipped_changes -= self._execute(connection, part)[0].changes
+                _sqlite3.Connection.commit(connection)
+
+    def _is_private(self, statement: Statement) -> bool:
+        """Whether its effect is on the connection, and has died with that."""
+        verb, text = statement.verb, statement.text
+        if verb in ("create", "attach") and (named := _TEMPORARY.search(text)):
+            self._private.add((named[1] or named[2]).lower())
+        if verb in ("pragma", "attach", "detach"):
+            return not _is_lasting(statement)
+        target = _TARGET.search(text) if verb not in _READS or verb == "with" else None
+        return target is not None and target[1].lower() in self._private
+
+    def go_live(self, connection: Any, *, may_be_committed: bool = False) -> bool:
+        """Returns whether an attempt that died in the act of committing has turned out to have done so."""
+        if not self.held and not self._last_skipped:
+            return False
+        held, self.held, last, self._last_skipped = self.held, [], self._last_skipped, None
+        with unrecorded():
+            if last and not _is_in_transaction(connection):
+                self._set_last_row(connection, last.lastrowid)
+            is_same = all([self._run_again(connection, *each) for each in held])  # noqa: C419
+        if is_same:
+            return False
+        if not may_be_committed:
+            outside.report_change(f"what an open transaction had found in {self.path}")
+            return False
+        _sqlite3.Connection.rollback(connection)
+        if thread.run:
+            warning = (
+                f"{thread.label} was recovered after a failure, and had been about to commit to {self.path}. That has "
+                "changed since, so it goes on as if it had, though another may have made the change."
+            )
+            attached().session.warn_once(thread.run.driver, f"commits:{thread.label}", warning)
+        return True
+
+    def _run_again(self, connection: Any, statement: Statement, past: Outcome) -> bool:
+        """Returns whether it came out the same."""
+        if past.error and _is_busy(past.error):
+            return True
+        now, _ = self._execute(connection, statement)
+        self.skipped_changes -= past.changes
+        if now.error and _is_busy(now.error):
+            _sqlite3.Connection.rollback(connection)
+            raise now.error
+        is_same_row = now.lastrowid == past.lastrowid or statement.verb not in _INSERTS or not past.changes
+        return is_same_row and (now.rows, now.changes, type(now.error)) == (past.rows, past.changes, type(past.error))
+
+    def _set_last_row(self, connection: Any, number: int | None) -> None:
+        """Only a statement can set what `last_insert_rowid()` gives."""
+        if number:
+            script = f"create temp table _row (x); insert into _row (rowid) values ({number}); drop table temp._row"
+            self.skipped_changes -= self._execute(connection, Statement("executescript", script))[0].changes
+
+
+def _is_in_transaction(connection: Any) -> bool:
+    return bool(_sqlite3.Connection.in_transaction.__get__(connection))
+
+
+def _opens_transaction(connection: Any, verb: str) -> bool:
+    is_automatic = connection.isolation_level is None or getattr(connection, "autocommit", False) is True
+    return verb in _OPENERS and not is_automatic
+
+
+def _is_lasting(statement: Statement) -> bool:
+    return statement.verb == "pragma" and bool(_LASTING_PRAGMA.search(statement.text))
+
+
+def _is_busy(error: Exception) -> bool:
+    return isinstance(error, _sqlite3.OperationalError) and "locked" in str(error)
+
+
+def _parts_of(statement: Statement) -> Iterator[Statement]:
+    if statement.method != "executescript":
+        yield statement
+        return
+    part = ""
+    for piece in statement.text.split(";"):
+        if _sqlite3.complete_statement(part := f"{part}{piece};"):
+            yield Statement("executescript", part)
+            part = ""
+
+
+def _batch_of(cursor: Any) -> tuple[list[Any], bool]:
+    """Also returns whether there may be more."""
+    rows, size_bytes = [], 0
+    for row in cursor:
+        rows.append(row)
+        size_bytes += sum(len(it) if type(it) in (str, bytes) else _VALUE_BYTES for it in row)
+        if size_bytes > _BATCH_BYTES:
+            return rows, True
+    return rows, False

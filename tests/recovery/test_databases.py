@@ -1,0 +1,134 @@
+"""What a step has done to a SQLite file is not done again by its replay, which is given the same rows."""
+
+import contextlib
+import os
+import sqlite3
+import time
+
+import pytest
+
+import upwell
+from support import until
+
+from .test_inputs import run_through_a_death
+from .test_outside import once
+
+
+def query(path, text):
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+        return database.execute(text).fetchall()
+
+
+def wait_for_the_kill(sink):
+    while not upwell.get(sink.has_opened.remote()):
+        time.sleep(0.05)
+
+
+@pytest.mark.parametrize("journal", ["delete", "wal"])
+def test_a_replay_reads_what_it_read_and_undoes_no_later_work(testbed, folder, journal):
+    class Shouting(sqlite3.Cursor):
+        def execute(self, text):
+            return super().execute(text.upper())
+
+    def work():
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            database.row_factory = sqlite3.Row
+            database.executescript(
+                f"pragma journal_mode = {journal}; drop table if exists t; create table t (n unique)"
+            )
+            with database:
+                count = database.executemany("insert into t values (?)", ([n] for n in range(3))).rowcount
+            with pytest.raises(sqlite3.IntegrityError), database:
+                database.execute("insert into t values (7)")
+                database.execute("insert into t values (:n)", {"n": 0})
+            last = database.cursor(Shouting).execute("insert into t values (3)").lastrowid
+            database.commit()
+            return count, last, [row["n"] for row in database.execute("select n from t")], database.total_changes
+
+    path = folder / "rows.db"
+    assert once(testbed, work, lambda: query(path, "insert into t values (9)")) == (3, 4, [0, 1, 2, 3], 5)
+    assert query(path, "select n from t") == [(0,), (1,), (2,), (3,), (9,)]
+
+
+def test_a_connection_goes_on_with_its_transaction_its_settings_and_its_rows(testbed, folder):
+    def program(sink):
+        database = sqlite3.connect(path)
+        database.executescript("pragma foreign_keys = on; create table t (n); create temp table seen (n)")
+        with database:
+            database.execute("insert into seen values (1)")
+            database.execute("insert into t values (1)")
+        numbers = "with recursive s (n) as (select 1 union all select n + 1 from s) select n from s limit 300000"
+        rows = database.execute(numbers)
+        first = rows.fetchmany(2)
+        database.execute("insert into t values (2)")
+        sink.add.remote(database.in_transaction)
+        wait_for_the_kill(sink)
+        database.execute("insert into t select last_insert_rowid() + n from seen")
+        database.commit()
+        return sum(n for (n,) in [*first, *rows]), database.execute("pragma foreign_keys").fetchone()
+
+    path = folder / "rows.db"
+    assert run_through_a_death(testbed, 1, program) == ((sum(range(300_001)), (1,)), [True])
+    assert query(path, "select n from t") == [(1,), (2,), (3,)]
+
+
+def test_a_database_that_was_published_is_not_begun_again_under_its_first_name(testbed, folder):
+    def work():
+        with contextlib.closing(sqlite3.connect(":memory:")) as source:
+            source.execute("create table t as select 1 n")
+            with contextlib.closing(sqlite3.connect(folder / "draft")) as draft:
+                source.backup(draft)
+        os.rename(folder / "draft", folder / "final")
+        return query(folder / "final", "select n from t")
+
+    assert once(testbed, work, lambda: query(folder / "final", "insert into t values (2)")) == [(1,)]
+    assert os.listdir(folder) == ["final"] and query(folder / "final", "select n from t") == [(1,), (2,)]
+
+
+def test_a_call_that_was_cut_short_inserts_once(testbed, folder):
+    @upwell.remote
+    class Study:
+        def __init__(self):
+            self.database = sqlite3.connect(folder / "rows.db")
+            self.database.execute("create table t (n)")
+
+        def tell(self, number):
+            with self.database:
+                self.database.execute("insert into t values (?)", [number])
+            with upwell.unrecorded():
+                (folder / f"told{number}").touch()
+                until(lambda: number < 1 or (folder / "killed").exists())
+
+    study = Study.remote()
+    refs = [study.tell.remote(number) for number in range(3)]
+    until((folder / "told1").exists)
+    testbed.kill_node_of("Study")
+    (folder / "killed").touch()
+    upwell.get(refs)
+    assert query(folder / "rows.db", "select n from t") == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_a_death_in_the_act_of_committing_inserts_once(testbed, folder, is_committed):
+    @upwell.remote
+    def insert():
+        from upwell._worker.inputs.statements import Session
+
+        def dying(self, connection, statement, real=Session._execute):
+            is_last = statement.method == "commit" and not (folder / "pid").is_symlink()
+            outcome = None if is_last and not is_committed else real(self, connection, statement)
+            if is_last:
+                os.symlink(str(os.getpid()), folder / "pid")
+                time.sleep(60)
+            return outcome
+
+        Session._execute = dying
+        with sqlite3.connect(folder / "rows.db") as database:
+            return database.execute("insert into t values (1)").lastrowid
+
+    query(folder / "rows.db", "create table t (n)")
+    ref = insert.remote()
+    until((folder / "pid").is_symlink)
+    testbed.kill_node_of("insert")
+    assert upwell.get(ref) == 1 and query(folder / "rows.db", "select n from t") == [(1,)]
+    assert ["about to commit" in warning for warning in testbed.warnings()] == [True] * is_committed
