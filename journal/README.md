@@ -12,8 +12,6 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 | [A job moves whole, and only a shard at home runs anything](jobs-move-whole.md) | Running a dead node's work at its heir |
 | [Every backup has all that is saved, at every moment](replicating-a-shard.md) | Snapshots that are used at once, and learners that draw level by themselves |
 | [Large values are copied beside the log, or kept as lineage](blobs-beside-the-log.md) | Small saves that wait behind them |
-| [A declared rollout books its actor](bookings.md), [calls it directly](hotlines.md), and [keeps one rule for both](exclusive-sessions.md) | A save, and four wake-ups of the node, in every step |
-| [A declared task keeps its brief children](kept-children.md) | Logging every one |
 | [Overflow stays in a district](districts.md) | Every node asking every scheduler |
 | [The loss of a shard is final](lost-shards.md) | Going on from a shorter log |
 
@@ -43,6 +41,8 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [who reads a socket](client-threads-and-sockets.md) · [connections between nodes](connections-between-nodes.md) ·
 [threads for sockets](io-threads.md) · [placing wake-ups](placing-wake-ups.md) · [thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md) · [which fast paths pay](pruning-fast-paths.md) ·
 [what exact recovery costs](cost-of-recovery.md) · [simulators and endless loops](snapshots.md)
+
+**Fast paths that were deleted, since they gave wrong answers.** [Bookings](bookings.md) · [hotlines](hotlines.md) · [exclusive sessions](exclusive-sessions.md) · [kept children](kept-children.md)
 
 **Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) ·
 [what every node wants at once](popular-things.md) · [when the network is full](congestion.md) · [large values in pieces](flow-control.md) · [nodes that tipped over](parcels.md) · [overflow that lasts](standing-credit.md) · [replaying on a crowded machine](crowded-replays.md)
