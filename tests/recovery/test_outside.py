@@ -1,7 +1,10 @@
 """What a step has done to files, other processes and servers is not done again by its replay."""
 
+import asyncio
+import concurrent.futures
 import fcntl
 import http.server
+import json
 import multiprocessing
 import os
 import pathlib
@@ -23,6 +26,7 @@ import pytest
 import requests
 
 import upwell
+from chaos.ordinary.service import serve
 from support import until
 
 from .test_inputs import Sink, append, interrupted, run_through_a_death
@@ -446,3 +450,96 @@ def test_a_package_can_be_imported_without_the_module_in_it_that_saves_files(tes
         return save_file("saved", folder / "model")
 
     assert upwell.get(save.remote()) == "saved"
+
+
+def test_pipelines_and_the_commands_of_asyncio_are_run_once(testbed, folder):
+    path, pipe = folder / "lines", subprocess.PIPE
+
+    async def submit():
+        command = f"cat >> {path}; date +%N; echo said >&2; exit 3"
+        child = await asyncio.create_subprocess_shell(command, stdin=pipe, stdout=pipe, stderr=pipe)
+        return *await child.communicate(b"c\n"), child.returncode
+
+    def work():
+        waited = subprocess.Popen(["echo", "a"], stdout=pipe)
+        with path.open("w") as output:
+            statuses = subprocess.Popen(["cat"], stdin=waited.stdout, stdout=output).wait(), waited.wait()
+        forgotten = subprocess.Popen(["echo", "b"], stdout=pipe)
+        return statuses, subprocess.check_output(["tee", "-a", path], stdin=forgotten.stdout), asyncio.run(submit())
+
+    statuses, passed, (_, *rest) = once(testbed, work, lambda: append(path, "later\n"))
+    assert (statuses, passed, rest) == ((0, 0), b"b\n", [b"said\n", 3])
+    assert path.read_text().split() == ["a", "b", "c", "later"]
+
+
+def test_what_a_pool_of_processes_has_changed_is_not_changed_again(testbed, folder):
+    def work():
+        with multiprocessing.get_context("fork").Pool(2) as pool:
+            pool.map(os.remove, paths[:2])
+            pool.apply(os.remove, paths[2:3])
+            process = pool.apply(os.system, [f"echo once >> {folder}/lines"])
+        with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+            executor.submit(os.chdir, folder).result()  # That changes only its process, and so is done again.
+            return process, executor.submit(os.remove, paths[3]).result(), executor.submit(os.getcwd).result()
+
+    def make():
+        for path in paths:
+            path.touch()
+
+    paths = [folder / name for name in "abcd"]
+    make()
+    assert once(testbed, work, make) == (0, None, str(folder))
+    assert all(path.exists() for path in paths) and (folder / "lines").read_text() == "once\n"
+
+
+def test_requests_by_httpx_and_aiohttp_are_sent_once(testbed):
+    async def by_coroutines():
+        import aiohttp
+        import httpx
+
+        async with aiohttp.ClientSession() as session, httpx.AsyncClient() as client:
+
+            async def post(body):
+                async with session.post(url, json=body) as response:
+                    return await response.json()
+
+            return (
+                *await asyncio.gather(post("c"), post("d")),
+                await post("e"),
+                (await client.post(url, json="f")).json(),
+            )
+
+    def work():
+        import httpx
+
+        with pytest.raises(httpx.ConnectError):
+            httpx.get("http://127.0.0.1:1")
+        with httpx.stream("POST", url, json="a") as response:
+            streamed = json.loads(next(response.iter_lines()))
+        return streamed, httpx.post(url, json="b").json(), *asyncio.run(by_coroutines())
+
+    url, posts = serve()
+    assert [posts[reply["number"]] for reply in once(testbed, work)] == sorted(posts) == list("abcdef")
+
+
+def test_mujoco_is_given_the_model_that_it_read(testbed, folder):
+    def work():
+        import mujoco
+
+        return mujoco.MjModel.from_xml_path(str(folder / "robot.xml")).nbody
+
+    (folder / "arm.xml").write_text("<mujoco><worldbody><body/></worldbody></mujoco>")
+    (folder / "robot.xml").write_text('<mujoco><include file="arm.xml"/></mujoco>')
+    assert once(testbed, work, lambda: (folder / "robot.xml").write_text("<mujoco/>")) == 2
+
+
+def test_a_cache_of_joblib_misses_as_it_did(testbed, folder):
+    def program(sink):
+        import joblib
+
+        return joblib.Memory(folder, verbose=0).cache(lambda: upwell.get(sink.add.remote("missed")))()
+
+    def is_cached():
+        return any(folder.rglob("output.pkl"))
+
+    assert run_through_a_death(testbed, 1, program, meanwhile=lambda: until(is_cached)) == (1, ["missed"])

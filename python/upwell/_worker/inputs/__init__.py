@@ -15,8 +15,11 @@ from upwell._worker.inputs import (
     entropy,
     files,
     hashes,
+    http_clients,
     locations,
+    native_files,
     numpy_clock,
+    pools,
     queues,
     responses,
     sockets,
@@ -25,7 +28,7 @@ from upwell._worker.inputs import (
 
 def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
-    outside = files, databases, commands, responses, sockets
+    outside = files, native_files, databases, commands, pools, responses, http_clients, sockets
     for source in clocks, entropy, branches, completions, queues, *outside, locations:
         source.install()
     numpy_clock.install()

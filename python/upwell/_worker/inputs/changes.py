@@ -24,15 +24,19 @@ _CHANGES = {
     "torch": "save",
     "safetensors.torch": "save_file",
     "safetensors.numpy": "save_file",
+    "pandas:DataFrame": "to_parquet",
+    "pyarrow.parquet": "write_table",
+    "pyarrow.feather": "write_feather",
 }
 """The last write by way of native code."""
 _REMOVERS = "remove", "unlink", "rmdir", "rmtree"
 _MOVERS = "rename", "replace", "move"
 _MAKERS = "mkdir", "makedirs", "symlink_to", "hardlink_to", "mkfifo", "touch", "symlink", "link", "copytree"
 """Each fails if what it makes is there already."""
-_WRITERS = "copy", "copy2", "copyfile", "copytree", "move", "save", "save_file", "truncate"
-_OF_THE_SECOND = *_MOVERS, "symlink", "link", "copy", "copy2", "copyfile", "copytree", "save", "save_file"
-_SECOND_KEYWORDS = "dst", "target", "f", "filename"
+_SAVERS = "save", "save_file", "write_table", "write_feather", "to_parquet"
+_WRITERS = *_SAVERS, "copy", "copy2", "copyfile", "copytree", "move", "truncate"
+_OF_THE_SECOND = *_MOVERS, *_SAVERS, "symlink", "link", "copy", "copy2", "copyfile", "copytree"
+_SECOND_KEYWORDS = "dst", "target", "f", "filename", "where", "dest", "path"
 _FIRST_KEYWORDS = "path", "name", "src"
 
 
@@ -65,7 +69,7 @@ def _changing(real: Any, name: str) -> Any:
             made.note(path)
         if not path or not questions.is_logged(path, asker[1], is_change=True):
             return real(*args, **keywords)
-        if name.startswith("save"):  # What is saved has no short description.
+        if name in _SAVERS:  # What is saved has no short description.
             site = questions.site_for(asker[0], name, path, (), {})
         else:
             site = questions.site_for(asker[0], name, path, args, keywords)

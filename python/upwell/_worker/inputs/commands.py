@@ -12,6 +12,7 @@ import inspect
 import io
 import os
 import re
+import time
 import weakref
 import zlib
 from collections.abc import Callable, Iterator
@@ -20,8 +21,8 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import disks, entropy, handles, outside, sites
-from upwell._worker.inputs.outside import Request
+from upwell._worker.inputs import branches, disks, entropy, handles, outside, sites
+from upwell._worker.inputs.outside import Request, Summary
 
 _WORDS = re.compile(r"""[^\s'"<>|&;=()]+""")
 _MAX_WORDS = 256
@@ -29,12 +30,18 @@ _READS = "read", "read1", "readline", "readlines", "peek"
 _IDLER = "/bin/sh", "-c", "exec cat > /dev/null"
 """Stands in for a process that is not started again, so that there are pipes and a PID."""
 
+_ECHO = "cat /dev/fd/{} & cat /dev/fd/{} >&2 & cat > /dev/null; wait; exit {}"
+"""For asyncio, which reads the pipes and waits for the process by itself."""
+_MAX_ECHO_BYTES = 64 << 20
+_FEEDER_EXIT_S, _TICK_S = 0.2, 0.001
+
 _helpers: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def install() -> None:
     sites.replace(os, "system", _once(os.system, lambda command: {"args": command}))
     when_imported("subprocess", _adapt)
+    when_imported("asyncio.base_subprocess", _adapt_transports)
 
 
 def has_helpers() -> bool:
@@ -77,6 +84,8 @@ class _Trace(NamedTuple):
     changed: list[tuple[str, disks.Disk]]
     outputs: dict[str, tuple[int, bytes]]
     """By stream, the position of the file that it went to, and what was written there if that file has no name."""
+    echo: tuple[bytes | Summary, bytes | Summary, int] | None = None
+    """What asyncio read of it, and its status."""
 
     def is_lost(self) -> bool:
         """One that has changed anything that is still there is not run again, since that could destroy later work."""
@@ -140,15 +149,10 @@ def _state_of(path: str) -> object:
     return None
 
 
-def _is_fed_by_a_child(options: dict[str, Any]) -> bool:
-    """Then the two run again together."""
-    return isinstance(options.get("stdin"), _Pipe)
-
-
 def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
-    def run(*args: Any, **keywords: Any) -> Any:
+    def _run_command(*args: Any, **keywords: Any) -> Any:
         options = options_of(*args, **keywords)
-        if not (asker := outside.asker()) or _is_fed_by_a_child(options):
+        if not (asker := outside.asker()) or isinstance(options.get("stdin"), _Pipe):
             return real(*args, **keywords)
         site, watch = _site_for(asker[0], options), _Watch(options)
         act = functools.partial(real, *args, **keywords)
@@ -175,7 +179,7 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         outside.touch(sum(len(getattr(result, stream, None) or "") for stream in ("stdout", "stderr")))
         return result
 
-    return run
+    return _run_command
 
 
 class _Child:
@@ -189,6 +193,12 @@ class _Child:
         self.has_timed_out = False
         self.pipes: weakref.WeakSet[_Pipe] = weakref.WeakSet()
         self.has_exited, self._has_ended = False, trace is not None
+        self.pid = 0
+        self.pipeline = [self]
+        """Those that feed each other. They run again together, or not at all."""
+        self.received: tuple[bytearray, bytearray] | None = None
+        """By asyncio."""
+        self.branch = Recorder.branch()
 
     @staticmethod
     def adapt(popen: Any, options_of: Callable[..., dict[str, Any]]) -> None:
@@ -200,17 +210,17 @@ class _Child:
                 return start(self, *args, **keywords)  # type: ignore[no-any-return]
             request, watch = Request(_site_for(asker[0], options)), _Watch(options)
             token = request.outcome() if request.is_logged else site_of(entropy.real_urandom(8))
-            child = _Child(token, watch, past[0] if (past := recall(token)) else None)
-            child.is_exposed = _is_fed_by_a_child(options)
-            if child.is_exposed:
-                options["stdin"] = options["stdin"].expose()
+            (trace,) = recall(token) or (None,)
+            child = _Child(token, watch, trace)
+            if isinstance(options.get("stdin"), _Pipe):
+                options["stdin"] = options["stdin"].hand_to(child)
 
             def start_for_real() -> None:
                 watch.begin()
                 start(self, **options)
 
             if child.is_idler:
-                _start_idler(functools.partial(start, self), options)
+                _start_idler(functools.partial(start, self), options, trace and trace.echo)
                 self.args = options["args"]
             elif request.is_logged:
                 with unrecorded():
@@ -218,9 +228,12 @@ class _Child:
             else:
                 request.begin()
                 request.carry_out(start_for_real, lambda _: token)
-            self._upwell_child = child
+            self._upwell_child, child.pid = child, self.pid
             if not child.is_idler:
                 _helpers.add(self)
+            if asker[0].f_globals.get("__name__") == "asyncio.unix_events" and branches.has_own_loop():
+                child.received = bytearray(), bytearray()
+                return
             self.stdout = self.stdout and _Pipe(self.stdout, child, token ^ 1)
             self.stderr = self.stderr and _Pipe(self.stderr, child, token ^ 2)
 
@@ -230,7 +243,7 @@ class _Child:
             def ask(self: Any, *args: Any, **keywords: Any) -> Any:
                 child = getattr(self, "_upwell_child", None)
                 is_over = self.returncode is not None and name != "communicate"
-                if child is None or is_over or not Recorder.is_recording():
+                if child is None or child.received or is_over or not Recorder.is_recording():
                     return real(self, *args, **keywords)
                 request = Request(site_of(child.token, name))
                 act = functools.partial(real, self, *args, **keywords)
@@ -277,12 +290,39 @@ class _Child:
 
     def note_progress(self) -> None:
         """It has ended once it has exited and nothing more can be read of it."""
-        if self.has_exited and not self._has_ended and not self.is_exposed and all(it.is_spent() for it in self.pipes):
-            self._has_ended = True
+        members = self.pipeline
+        if self._has_ended or not members[-1].has_exited:
+            return
+        if any(it.is_exposed or not all(pipe.is_spent() for pipe in it.pipes) for it in members):
+            return
+        if all(it.has_exited or it._has_succeeded() for it in members):
             with unrecorded():
-                trace = self._watch.end()
-            record(self.token, trace)
+                traces = [it._watch.end() for it in members]
+            changed = [each for trace in traces for each in trace.changed]
+            for member, trace in zip(members, traces, strict=True):
+                member._has_ended = True
+                record(member.token, trace._replace(changed=changed))
             outside.save()
+
+    def _has_succeeded(self) -> bool:
+        """For one that nobody has waited for, though its reader has ended. An idler would succeed too."""
+        with unrecorded(), contextlib.suppress(ChildProcessError):
+            for _ in range(int(_FEEDER_EXIT_S / _TICK_S)):
+                if ending := os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                    return ending.si_status == 0
+                time.sleep(_TICK_S)
+        return False
+
+    def end_for_asyncio(self, status: int) -> None:
+        assert self.received
+        if not self._has_ended and not self.is_exposed and status >= 0 and Recorder.is_recording():
+            self._has_ended = True
+            output, errors = (outside.keep(bytes(it)) for it in self.received)
+            if all(isinstance(it, bytes) or it.kept for it in (output, errors)):
+                with unrecorded():
+                    trace = self._watch.end()
+                record(self.token, trace._replace(echo=(output, errors, status)))
+                outside.save()
 
     def exit_again(self) -> None:
         if self.is_idler and self._trace and not self.has_exited:
@@ -290,14 +330,51 @@ class _Child:
         self.has_exited = True
 
 
-def _start_idler(start: Callable[..., None], options: dict[str, Any]) -> None:
+def _start_idler(start: Callable[..., None], options: dict[str, Any], echo: Any) -> None:
     import subprocess
 
     kept = "bufsize", "universal_newlines", "text", "encoding", "errors", "start_new_session", "process_group"
-    streams = {it: subprocess.DEVNULL for it in ("stdin", "stdout", "stderr") if options.get(it) != subprocess.PIPE}
-    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-    with unrecorded():
-        start(_IDLER, **pipes | streams, **{key: options[key] for key in (*kept, "preexec_fn") if key in options})
+    given = {key: options[key] for key in (*kept, "preexec_fn") if key in options}
+    for stream in "stdin", "stdout", "stderr":
+        given[stream] = subprocess.PIPE if options.get(stream) == subprocess.PIPE else subprocess.DEVNULL
+    outputs = [outside.fetch(entry) or b"" for entry in echo[:2]] if echo else []
+    with unrecorded(), contextlib.ExitStack() as stack:
+        files = [stack.enter_context(io.BufferedWriter(io.FileIO(handles.placeholder(), "w"))) for _ in outputs]
+        for file, output in zip(files, outputs, strict=True):
+            file.write(output)
+            file.flush()
+        numbers = [file.fileno() for file in files]
+        start((*_IDLER[:2], _ECHO.format(*numbers, echo[2])) if echo else _IDLER, pass_fds=numbers, **given)
+
+
+def _adapt_transports(module: Any) -> None:
+    transport = module.BaseSubprocessTransport
+    receive, exited, finish = transport._pipe_data_received, transport._process_exited, transport._try_finish
+
+    def child_of(self: Any) -> Any:
+        child = getattr(self._proc, "_upwell_child", None)
+        return child if child and child.received else None
+
+    def receiving(self: Any, descriptor: int, data: bytes) -> None:
+        if (child := child_of(self)) and not child.is_exposed:
+            child.received[descriptor - 1].extend(data)
+            child.is_exposed = len(child.received[descriptor - 1]) > _MAX_ECHO_BYTES
+        receive(self, descriptor, data)
+
+    def exiting(self: Any, status: int) -> None:
+        if child := child_of(self):
+            # Its stand-in would wait for the end of an input that was never closed.
+            child.is_exposed |= 0 in self._pipes and not (self._pipes[0] and self._pipes[0].disconnected)
+            child.exit_again()
+        exited(self, status)
+
+    def finishing(self: Any) -> None:
+        finish(self)
+        if self._finished and (child := child_of(self)):
+            branches.run_as(child.branch, child.end_for_asyncio, self._returncode)
+
+    for name, method in ("_pipe_data_received", receiving), ("_process_exited", exiting), ("_try_finish", finishing):
+        sites.replace(transport, name, method)
 
 
 class _Pipe:
@@ -330,9 +407,13 @@ class _Pipe:
             self.expose()
         return getattr(self._pipe, name)
 
-    def expose(self) -> Any:
+    def expose(self) -> None:
         self._child.is_exposed = True
         outside.touch_unrecorded()
+
+    def hand_to(self, reader: _Child) -> Any:
+        reader.pipeline, self._is_at_end = self._child.pipeline, True
+        reader.pipeline.append(reader)
         return self._pipe
 
     def _read(self, name: str, *args: Any) -> Any:

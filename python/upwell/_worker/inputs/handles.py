@@ -356,6 +356,11 @@ class Handle:
             ftruncate(self.descriptor, size_bytes)
         return size_bytes
 
+    def past_contents(self) -> bytes | None:
+        """For native code that will open the file by its name: what it held the first time, if it no longer does."""
+        self.fileno()
+        return _read_at(self.descriptor, fstat(self.descriptor).st_size, 0) if self._is_copy else None
+
     def tell(self) -> int:
         return lseek(self.descriptor, 0, os.SEEK_CUR)
 

@@ -27,8 +27,9 @@ _INLINE_BYTES = 32 << 10
 """What is larger goes to the object store."""
 _RUNNERS = "/inputs/branches.py", "/inputs/completions.py", "/overlap/", "/serving.py", "/performance.py"
 """These parts of the engine call the user's functions, and `os.remove` may be one."""
-_OPEN = "_open_object"
-"""The stand-in for `open`, which may call an opener."""
+_GO_BETWEENS = "_open_object", "_run_command"
+"""Stand-ins that leave it to another to make the request."""
+_SOURCE_READERS = "/inspect.py", "/linecache.py"
 _TOUCHED = site_of("outside")
 
 _bytes_read = 0
@@ -112,7 +113,7 @@ class Request:
             with unrecorded():
                 value = act()
         except Exception as error:
-            self.end(_Raised(_portable(error)))
+            self.end(raised(error))
             raise
         self.end(entry_of(value))
         return value
@@ -128,12 +129,13 @@ class Request:
             save()
 
 
-def _portable(error: Exception) -> Exception:
+def raised(error: Exception) -> _Raised:
+    """The entry of a request that has failed."""
     try:
         pickle.loads(pickle.dumps(error))
     except Exception:
-        return OSError(repr(error))
-    return error
+        return _Raised(OSError(repr(error)))
+    return _Raised(error)
 
 
 def observe(site: int, act: Callable[[], T]) -> T:
@@ -160,7 +162,9 @@ def asker(depth: int = 1) -> tuple[FrameType, Author] | None:
     if not Recorder.is_recording():
         return None
     frame = caller = sys._getframe(depth).f_back
-    while frame and (sites.is_by(frame, Author.STANDARD_LIBRARY) or frame.f_code.co_name == _OPEN):
+    while frame and (sites.is_by(frame, Author.STANDARD_LIBRARY) or frame.f_code.co_name in _GO_BETWEENS):
+        if frame.f_code.co_filename.endswith(_SOURCE_READERS):
+            return None
         frame = frame.f_back
     if caller is None or sites.is_importing(caller):
         return None

@@ -54,7 +54,7 @@ def is_logged(path: str, author: Author, is_change: bool = False) -> bool:
     if is_change or author is Author.USER:
         return True
     is_system = path.startswith(_SYSTEM_FOLDERS) and not path.startswith("/usr/src/")
-    return not is_system and not path.endswith(".py") and sites.author_of(path) is Author.USER
+    return not is_system and sites.author_of(path) is Author.USER
 
 
 def site_for(frame: FrameType, name: str, path: str, args: tuple[Any, ...], keywords: dict[str, Any]) -> int:

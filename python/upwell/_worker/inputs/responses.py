@@ -22,11 +22,11 @@ from upwell._worker.imports import when_imported
 from upwell._worker.inputs import commands, entropy, outside, sites
 from upwell._worker.inputs.outside import Request, Summary
 
-_SAFE_METHODS = "GET", "HEAD", "OPTIONS"
+SAFE_METHODS = "GET", "HEAD", "OPTIONS"
 _PIECE_BYTES = 1 << 20
 _SHORT_BODY_BYTES = 64 << 10
 """It is read and logged together with its head."""
-_MAX_BODY_BYTES = 64 << 20
+MAX_BODY_BYTES = 64 << 20
 """A replay that wants more than this of one response asks for it again."""
 _HELPER_START_S, _RETRY_S = 120.0, 0.05
 _THIS_MACHINE = "localhost", "::1", "0.0.0.0"
@@ -35,6 +35,10 @@ _THIS_MACHINE = "localhost", "::1", "0.0.0.0"
 def install() -> None:
     when_imported("http.client", _adapt)
     when_imported("urllib3.connectionpool", _adapt_pools)
+
+
+def may_be_helper(host: str) -> bool:
+    return commands.has_helpers() and (host in _THIS_MACHINE or host.startswith("127.") or host == socket.gethostname())
 
 
 class _NoSocket:
@@ -92,9 +96,8 @@ def _adapt(client: Any) -> None:
     def begin(self: Any, exchange: _Exchange, head: bytes) -> None:
         """Headers may hold a secret that is not recorded, so only a request that can be repeated is known by them."""
         exchange.has_begun = True
-        exchange.site = site_of(exchange.site, exchange.method in _SAFE_METHODS and zlib.crc32(head))
-        is_local = self.host in _THIS_MACHINE or self.host.startswith("127.") or self.host == socket.gethostname()
-        exchange.is_for_helper = is_local and commands.has_helpers()
+        exchange.site = site_of(exchange.site, exchange.method in SAFE_METHODS and zlib.crc32(head))
+        exchange.is_for_helper = may_be_helper(self.host)
         if (request := Request(exchange.site)).is_logged:
             request.outcome()
             if self.sock is not None:
@@ -165,7 +168,7 @@ class _Stream(io.RawIOBase):
     """The bytes of the first attempt's response, and then, if it begins the same, the rest of this attempt's."""
 
     def __init__(self, exchange: _Exchange, ask: Any) -> None:
-        self._ask, self._is_change = ask, exchange.method not in _SAFE_METHODS
+        self._ask, self._is_change = ask, exchange.method not in SAFE_METHODS
         self._live: Any = None
         self._body_bytes = self._checksum = 0
         self._has_news = False
@@ -208,7 +211,7 @@ class _Stream(io.RawIOBase):
         return len(piece)
 
     def _next_piece(self) -> bytes:
-        if self._body_bytes > _MAX_BODY_BYTES:
+        if self._body_bytes > MAX_BODY_BYTES:
             outside.touch_unrecorded()
             with unrecorded():
                 piece = self._read_live()

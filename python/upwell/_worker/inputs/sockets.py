@@ -55,13 +55,14 @@ def _check_sockets(socket: Any) -> None:
     def note(data: Any) -> None:
         global _received
         actor = process.actor
-        if Recorder.is_recording():
+        is_talking = Recorder.is_recording() and sys._getframe(2).f_code.co_name != "_read_from_self"
+        if is_talking:
             commands.note_conversation()
         if actor and not actor.overlap and (branch := Recorder.branch()) and not branch.id:
             outside.touch_unrecorded()
             _received = _received or hashlib.sha1()
             _received.update(data)
-        elif here.strand and Recorder.is_recording() and sys._getframe(2).f_code.co_name != "_read_from_self":
+        elif here.strand and is_talking:
             here.strand.turns.warn_of_conversation("a socket")
 
     def watch(cls: Any) -> None:

@@ -1,0 +1,18 @@
+# F11: pipelines, asyncio's commands and a pool's work were run again
+
+**How it showed.** A task piped each shard through `sort` and `gzip` and removed it. Its replay ran the pipelines without their shards, and ruined the packed files in silence.
+A task that submitted jobs by `asyncio.create_subprocess_shell` submitted them twice. One whose pool of processes removed what it had converted raised `FileNotFoundError`.
+
+**Cause.** A child whose pipe was handed to another, or to asyncio, counted as a server, and so was always started again. Nothing of a pool's work was recorded.
+
+**Fix.** The children of a pipeline are logged as ended together. What asyncio read of a child is logged with its status, and a stand-in prints the same.
+A piece of a pool's work is logged with its result if it wrote to a file, ran a command or sent a request, which an audit hook tells (`_worker/inputs/pools.py`).
+Any other piece is run again, since later ones may need what it left in its process.
+
+**Tests.** `test_pipelines_and_the_commands_of_asyncio_are_run_once`, `test_what_a_pool_of_processes_has_changed_is_not_changed_again`, and `piped_commands` in `chaos/ordinary`.
+
+**Cost.** A save for each such command or piece. The end of a pipeline waits up to 0.2 s for a child that nobody has waited for.
+
+**Still open.** A child that was running at the death dies with its worker, and is started again from its beginning, so what it had done to files is done twice. So is a child that
+is talked to on a socket or stopped by a signal, one of an async actor's loop, and a `multiprocessing.Process`. Leaving it out would lose the state that it holds, and
+nothing here can record another program's system calls. `tests/bugs/files/running_child_appends_twice.py` shows it.

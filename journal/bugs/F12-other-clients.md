@@ -1,0 +1,15 @@
+# F12: requests by httpx, aiohttp and bare sockets were sent again
+
+**How it showed.** A task posted 60 losses by httpx, and the server had 79. So with aiohttp, and with a robot that was sent lines over TCP.
+
+**Cause.** Only `http.client` was recorded.
+
+**Fix.** A response is logged once it has been read, at httpx's transport and at aiohttp's connector (`_worker/inputs/http_clients.py`).
+
+**Tests.** `test_requests_by_httpx_and_aiohttp_are_sent_once`.
+
+**Cost.** Up to two saves for a request. httpx reads a body of up to 64 MB into memory before it sends it.
+
+**Still open.** What is sent on a bare socket is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. The connection has died, and its bytes do not say which of them set
+the session up, and must be sent again, and which gave orders, and must not. A conversation that had ended could be given from the log, but not one that is encrypted, since
+native code draws its keys. And that cannot be known before some of the old answers have been used.

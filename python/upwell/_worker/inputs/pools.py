@@ -1,0 +1,147 @@
+"""Work that a step gives to a pool of processes. A piece that has changed the outside world is logged with its result.
+
+Any other is run again, since it may have changed its process, which has died.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import os
+import pickle
+import sys
+from typing import Any
+
+from upwell._native import Recorder
+from upwell._recording import site_of
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import branches, disks, outside, sites
+from upwell._worker.inputs.outside import Request
+
+_BY_FIRST_PATH = "os.remove", "os.rmdir", "os.mkdir", "os.truncate", "shutil.rmtree", "sqlite3.connect"
+_BY_SECOND_PATH = "os.rename", "os.link", "os.symlink"
+_ELSEWHERE = "subprocess.Popen", "os.system", "http.client.send"
+_NO_FILES = "/dev/null", "/__pycache__", "/.cache/", ":memory:"
+_SITE = site_of("piece")
+_MAX_STEPS = 1024
+
+_lately: dict[bytes, Any] = {}
+"""A branch of each step that has used a pool."""
+_changed: set[str] | None = None
+"""In a pool's process, by the piece that is running. The empty path stands for a command or a request."""
+
+
+def install() -> None:
+    when_imported("multiprocessing.pool", _adapt_pools)
+    when_imported("concurrent.futures.process", _adapt_executors)
+
+
+def _wrap(branch: Any, function: Any) -> Any:
+    """Each piece has a branch of its own, since the pool's threads hand it out and take its result."""
+    if past := branches.run_as(branch, lambda: (it := Request(_SITE)).is_logged and it.outcome()):
+        result, changed = past
+        if not all(path and disks.is_lost(path, disk) for path, disk in changed):
+            return functools.partial(_give, result)
+    _lately[branch.step] = branch
+    for step in list(_lately)[:-_MAX_STEPS]:
+        _lately.pop(step, None)
+    return functools.partial(_watch, (branch.step, branch.id), function)
+
+
+def _log(result: bytes, paths: list[str]) -> None:
+    if Recorder.is_recording():
+        Request(_SITE).end((result, [(path, disks.disk_of(path) if path else ()) for path in paths]))
+        outside.save()
+
+
+def _give(result: bytes, /, *_args: Any, **_keywords: Any) -> Any:
+    return _Pickled(pickle.loads, result)
+
+
+class _Pickled:
+    """Becomes what the function returns, as the step's process receives it."""
+
+    def __init__(self, function: Any, *args: Any) -> None:
+        self._call = function, args
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._call
+
+
+def _watch(name: tuple[bytes, int], function: Any, /, *args: Any, **keywords: Any) -> Any:
+    global _changed
+    _listen()
+    changed: set[str] = set()
+    _changed = changed
+    try:
+        result = function(*args, **keywords)
+    finally:
+        _changed = None
+    if not changed:
+        return result
+    from multiprocessing.reduction import ForkingPickler
+
+    for path in changed | set(map(os.path.dirname, changed)):
+        with contextlib.suppress(OSError):
+            os.fsync(descriptor := os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+            os.close(descriptor)
+    return _Pickled(_arrive, *name, bytes(ForkingPickler.dumps(result)), sorted(changed))
+
+
+@functools.cache
+def _listen() -> None:
+    def hear(event: str, args: tuple[Any, ...]) -> None:
+        if _changed is None:
+            return
+        if event in _ELSEWHERE:
+            _changed.add("")
+        elif event in _BY_FIRST_PATH or event in _BY_SECOND_PATH or (event == "open" and args[2] & os.O_ACCMODE):
+            path = outside.path_of(args[event in _BY_SECOND_PATH])
+            if path and not any(part in path for part in _NO_FILES) and not sites.is_importing(sys._getframe(1)):
+                _changed.add(path)
+
+    sys.addaudithook(hear)
+
+
+def _arrive(step: bytes, number: int, result: bytes, paths: list[str]) -> Any:
+    # A result that holds a descriptor or shared memory can be received only once.
+    if (branch := _lately.get(step)) and b"multiprocessing" not in result:
+        branches.run_as(branch.sibling(number), _log, result, paths)
+    return pickle.loads(result)
+
+
+def _adapt_pools(module: Any) -> None:
+    pool = module.Pool
+    real_apply, real_generate = pool.apply_async, pool._guarded_task_generation
+
+    def apply_async(self: Any, func: Any, *args: Any, **keywords: Any) -> Any:
+        if isinstance(self, module.ThreadPool) or not (branch := branches.start("piece")):
+            return real_apply(self, func, *args, **keywords)
+        return real_apply(self, _wrap(branch, func), *args, **keywords)
+
+    def generate(self: Any, *args: Any) -> Any:
+        """The pool's own thread draws on this. How it cuts the work up depends on its size."""
+        tasks = real_generate(self, *args)
+        whole = None if isinstance(self, module.ThreadPool) else branches.start(f"pieces of {self._processes}")
+        if not whole:
+            return tasks
+        return (
+            (job, place, _wrap(whole.sibling(site_of(whole.id, place)), function), *rest)
+            for job, place, function, *rest in tasks
+        )
+
+    sites.replace(pool, "apply_async", apply_async)
+    sites.replace(pool, "_guarded_task_generation", generate)
+
+
+def _adapt_executors(module: Any) -> None:
+    real = module.ProcessPoolExecutor.submit
+
+    def submit(self: Any, function: Any, /, *args: Any, **keywords: Any) -> Any:
+        if not (branch := branches.start("piece")):
+            return real(self, function, *args, **keywords)
+        future = real(self, _wrap(branch, function), *args, **keywords)
+        future.upwell_rank = branch.id
+        return future
+
+    sites.replace(module.ProcessPoolExecutor, "submit", submit)
