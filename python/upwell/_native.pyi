@@ -810,6 +810,9 @@ def image_index(image: Buffer) -> Written: ...
 def image_lacks(requirements: bytes) -> list[str]:
     """Names each thing that this machine would need in order to restore the image, and has not."""
 
+def keep_spare_libraries(requirements: bytes) -> None:
+    """Copies the image's libraries, so that this machine can still restore it once they have been upgraded."""
+
 def try_image(images: Sequence[Buffer]) -> float:
     """Restores the first image in a fork, which ends before its own code would run. Gives the CPU seconds taken."""
 

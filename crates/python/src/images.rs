@@ -1,6 +1,7 @@
 //! Images of the whole process: see the `snapshot` crate.
 
 use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
+use std::path::{Path, PathBuf};
 use std::slice;
 
 use pyo3::buffer::PyUntypedBuffer;
@@ -8,7 +9,8 @@ use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::types::PyBytes;
 use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use upwell_snapshot::{Captured, Declined, Index, Options, Refused, Requirements, Writer};
+use upwell_link::private;
+use upwell_snapshot::{Captured, Declined, Index, Options, Refused, Requirements, Spares, Writer};
 
 pyo3::create_exception!(upwell._native, SnapshotDeclined, PyRuntimeError, "No image was made, for the reason given.");
 pyo3::create_exception!(upwell._native, ImageRefused, PyRuntimeError, "The image cannot be restored here.");
@@ -181,9 +183,23 @@ pub fn image_index(image: Bound<PyAny>) -> PyResult<Written> {
     Written::read(image.py(), Buffers::of(slice::from_ref(&image))?.slices()[0], 0.0)
 }
 
+/// It outlasts a restart of the machine, which is when an upgrade is likeliest to tell.
+fn folder_of_spares() -> Option<PathBuf> {
+    let folder = private::scratch(Path::new("/var/tmp"), "libraries");
+    private::open_folder(&folder).is_ok().then_some(folder)
+}
+
 #[pyfunction]
 pub fn image_lacks(py: Python, requirements: &[u8]) -> PyResult<Vec<String>> {
-    py.detach(|| Requirements::decode(requirements).map(|needed| needed.lacking())).map_err(refused)
+    let needed = Requirements::decode(requirements).map_err(refused)?;
+    Ok(py.detach(|| needed.lacking(folder_of_spares().as_deref().map(Spares))))
+}
+
+#[pyfunction]
+pub fn keep_spare_libraries(py: Python, requirements: &[u8]) -> PyResult<()> {
+    let needed = Requirements::decode(requirements).map_err(refused)?;
+    py.detach(|| folder_of_spares().map(|folder| needed.keep_spares(Spares(&folder))));
+    Ok(())
 }
 
 #[pyfunction]
@@ -198,8 +214,9 @@ pub fn try_image(py: Python, images: Vec<Bound<PyAny>>) -> PyResult<f64> {
 #[pyo3(signature = (images, note = &[][..], pass_fds = vec![]))]
 pub fn restore_image(images: Vec<Bound<PyAny>>, note: &[u8], pass_fds: Vec<u16>) -> PyResult<()> {
     let pass: Vec<RawFd> = pass_fds.into_iter().map(RawFd::from).collect();
+    let (buffers, folder) = (Buffers::of(&images)?, folder_of_spares());
     // SAFETY: as for `try_image`.
-    let Err(why) = unsafe { upwell_snapshot::restore(&Buffers::of(&images)?.slices(), note, &pass) };
+    let Err(why) = unsafe { upwell_snapshot::restore(&buffers.slices(), folder.as_deref().map(Spares), note, &pass) };
     Err(refused(why))
 }
 

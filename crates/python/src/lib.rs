@@ -42,7 +42,10 @@ mod _native {
         capturer::{Capturer, Holdings},
         host::{SessionLost, ShardQuarantinedError},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
-        images::{capture_image, image_index, image_lacks, replace_signal_handler, restore_image, try_image},
+        images::{
+            capture_image, image_index, image_lacks, keep_spare_libraries, replace_signal_handler, restore_image,
+            try_image,
+        },
         inputs::{
             ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks,
             hash_none_by_constant, number_plain_objects,

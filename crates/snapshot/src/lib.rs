@@ -26,5 +26,5 @@ mod threads;
 
 pub use capture::{Captured, Options, Resumed, Writer, Written, capture};
 pub use error::{Declined, Refused};
-pub use image::{ImageId, Index, Requirements};
+pub use image::{ImageId, Index, Requirements, Spares};
 pub use restore::{restore, try_restore};

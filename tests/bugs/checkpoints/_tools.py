@@ -1,5 +1,6 @@
 """For the cases' scripts. No worker imports it."""
 
+import json
 import os
 import shutil
 import sys
@@ -7,7 +8,7 @@ import textwrap
 import time
 
 import harness
-from harness import DIR, get, kill, node_of, ray
+from harness import DIR, cli, get, kill, node_of, psutil, ray, until
 
 _MODULES = f"{DIR}-modules"  # A cluster wants an empty folder.
 
@@ -19,6 +20,33 @@ def keep_busy(actor, seconds=5):
         get(actor.work.remote())
         calls += 1
     return calls
+
+
+def row_of(name):
+    return next(row for row in json.loads(cli("list", "actors", "--json")) if name in row["label"])
+
+
+def outgrow_fallback(actor, name):
+    """Gives `work` far more than is kept behind a checkpoint, and waits for an image. Returns how many calls it made."""
+    calls = len(get([actor.work.remote(os.urandom(1 << 20)) for _ in range(30)]))
+    assert until(lambda: row_of(name)["restores_from"] == "snapshot" and row_of(name)["replay_steps"] < 10, 90)
+    return calls
+
+
+def own_library():
+    """A shared library that may be tampered with, and that no earlier run has had."""
+    import _bz2  # noqa: F401
+
+    original = next(it.path for it in psutil.Process().memory_maps() if "libbz2" in it.path or "_bz2" in it.path)
+    with open(library := shutil.copy(original, f"{DIR}/libcodec.so"), "ab") as file:
+        file.write(os.urandom(8))
+    return library
+
+
+def upgrade(library):
+    with open(shutil.copy(library, f"{DIR}/update"), "ab") as update:
+        update.write(b"build 2")
+    os.replace(f"{DIR}/update", library)
 
 
 def lose(name):

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::carried::MAX_CARRIED_BYTES;
-use super::{Digest, Index, digest};
+use super::{Digest, Index, Spares, digest};
 
 /// A larger library is known by the digest that its linker gave it. PyTorch maps over 3 GB, and a machine that must
 /// answer within seconds cannot read them.
@@ -119,14 +119,30 @@ impl NeededFile {
         }
     }
 
-    /// The file or its stand-in, or else what is lacking.
-    pub fn open(&self, boot: Digest) -> Result<OpenedFile, String> {
+    fn open_if_met(&self, path: &Path, boot: Digest) -> io::Result<Option<File>> {
+        open(path).and_then(|file| Ok(self.is_met_by(&file, boot)?.then_some(file)))
+    }
+
+    /// If it is a library that is here, and that is small enough.
+    pub fn keep_spare(&self, spares: Spares, boot: Digest) -> io::Result<()> {
+        if self.purpose != Purpose::Code || self.bytes > MAX_CARRIED_BYTES || spares.renew(self.digest) {
+            return Ok(());
+        }
+        self.open_if_met(&self.path, boot)?.map_or(Ok(()), |library| spares.add(self.digest, &library))
+    }
+
+    /// The file, its spare or its stand-in, or else what is lacking.
+    pub fn open(&self, spares: Option<Spares>, boot: Digest) -> Result<OpenedFile, String> {
         let path = self.path.display();
-        let lack = match open(&self.path).and_then(|file| Ok(self.is_met_by(&file, boot)?.then_some(file))) {
+        let lack = match self.open_if_met(&self.path, boot) {
             Ok(Some(file)) if self.inode.is_some() => return Ok(OpenedFile { file, stands_in_for: None }),
             Ok(_) => format!("the file {path} as it was ({} bytes): the one here differs", self.bytes),
             Err(error) => format!("the file {path}: {error}"),
         };
+        let spare = spares.filter(|_| self.purpose == Purpose::Code).map(|spares| spares.path_of(self.digest));
+        if let Some(Ok(Some(file))) = spare.map(|spare| self.open_if_met(&spare, boot)) {
+            return Ok(OpenedFile { file, stands_in_for: None });
+        }
         let can_be_made = || !self.path.exists() && can_make_folder(&self.path);
         if !self.is_carried() || (self.is_output() && !can_be_made()) {
             return Err(lack);

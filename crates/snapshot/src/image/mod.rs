@@ -7,6 +7,7 @@ pub mod carried;
 mod files;
 mod pages;
 mod requirements;
+mod spares;
 
 use std::fmt;
 use std::ops::Range;
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub use self::files::{FileCatalog, FileId, OpenedFile, is_stand_in};
 pub use self::pages::{PageWriter, read_pages};
 pub use self::requirements::Requirements;
+pub use self::spares::Spares;
 use crate::Refused;
 use crate::arch::Context;
 use crate::descriptors::Descriptor;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use super::Spares;
 use super::files::{self, NeededFile, OpenedFile};
 use crate::{Refused, arch, process};
 
@@ -37,12 +38,19 @@ impl Requirements {
     }
 
     /// Names each thing that this machine lacks. It may read files, and so take a while.
-    pub fn lacking(&self) -> Vec<String> {
-        self.open_files().err().unwrap_or_default()
+    pub fn lacking(&self, spares: Option<Spares>) -> Vec<String> {
+        self.open_files(spares).err().unwrap_or_default()
+    }
+
+    /// Of as many of its libraries as it can. The image fits this machine just as well without them, for now.
+    pub fn keep_spares(&self, spares: Spares) {
+        if let Ok(boot) = files::boot() {
+            self.files.iter().for_each(|file| _ = file.keep_spare(spares, boot));
+        }
     }
 
     /// The files, in order, if nothing at all is lacking.
-    pub(crate) fn open_files(&self) -> Result<Vec<OpenedFile>, Vec<String>> {
+    pub(crate) fn open_files(&self, spares: Option<Spares>) -> Result<Vec<OpenedFile>, Vec<String>> {
         if let Some(shortcoming) = process::shortcoming() {
             return Err(vec![shortcoming.into()]);
         }
@@ -60,7 +68,8 @@ impl Requirements {
         let directory = Some(&self.directory).filter(|directory| !files::can_make_folder(directory));
         let absent = self.paths.iter().filter(|path| !path.exists()).chain(directory);
         lacking.extend(absent.map(|path| path.display().to_string()));
-        let files = self.files.iter().filter_map(|file| file.open(boot).map_err(|it| lacking.push(it)).ok()).collect();
+        let files =
+            self.files.iter().filter_map(|file| file.open(spares, boot).map_err(|it| lacking.push(it)).ok()).collect();
         if lacking.is_empty() { Ok(files) } else { Err(lacking) }
     }
 }
@@ -78,16 +87,16 @@ mod tests {
     #[test]
     fn a_lesser_processor_is_told_which_instructions_it_lacks() {
         let mut needed = Requirements::here(false, vec![], vec![]).unwrap();
-        assert_eq!(needed.lacking(), [""; 0]);
+        assert_eq!(needed.lacking(None), [""; 0]);
         needed.instruction_sets.extend(["avx1024".into(), "amx_future".into()]);
         let needed = Requirements::decode(&needed.encode()).unwrap();
-        assert_eq!(needed.lacking(), ["a processor with avx1024, amx_future"]);
+        assert_eq!(needed.lacking(None), ["a processor with avx1024, amx_future"]);
     }
 
     #[test]
     fn a_processor_that_saves_its_registers_otherwise_does_not_match() {
         let here = Requirements::here(true, vec![], vec![]).unwrap();
         let needed = Requirements { register_layout: "XSAVE components 0x3 in 576 bytes".into(), ..here };
-        assert!(needed.lacking()[0].starts_with("a processor whose registers are XSAVE components 0x3 in"));
+        assert!(needed.lacking(None)[0].starts_with("a processor whose registers are XSAVE components 0x3 in"));
     }
 }

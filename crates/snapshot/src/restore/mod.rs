@@ -19,7 +19,7 @@ use self::handover::Draft;
 pub use self::handover::Handover;
 use self::staging::Staging;
 use crate::descriptors::Reopened;
-use crate::image::{Index, OpenedFile, carried, read_pages};
+use crate::image::{Index, OpenedFile, Spares, carried, read_pages};
 use crate::threads::{Rseq, or_die};
 use crate::{Refused, process, sys};
 
@@ -30,9 +30,14 @@ use crate::{Refused, process, sys};
 ///
 /// # Safety
 /// The images are run, so they must be trusted as a program is. No destructor runs, and nothing is flushed.
-pub unsafe fn restore(images: &[&[u8]], note: &[u8], pass: &[RawFd]) -> Result<Infallible, Refused> {
+pub unsafe fn restore(
+    images: &[&[u8]],
+    spares: Option<Spares>,
+    note: &[u8],
+    pass: &[RawFd],
+) -> Result<Infallible, Refused> {
     // SAFETY: the caller's promise.
-    unsafe { replace_process(images, note, pass, false) }
+    unsafe { replace_process(images, spares, note, pass, false) }
 }
 
 /// Restores the images in a fork, which ends just before any of its own code would run. Gives the processor time that
@@ -50,7 +55,7 @@ pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Duration, Refused> {
         process::probe_allocators();
         let pass = [report.as_raw_fd()];
         // SAFETY: the caller's promise.
-        let attempt = || unsafe { replace_process(images, &[], &pass, true) };
+        let attempt = || unsafe { replace_process(images, None, &[], &pass, true) };
         if let Ok(Err(refused)) = catch_unwind(AssertUnwindSafe(attempt)) {
             _ = report.write_all(&postcard::to_stdvec(&Some(refused)).unwrap_or_default());
         }
@@ -70,6 +75,7 @@ pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Duration, Refused> {
 /// As for [`restore`].
 unsafe fn replace_process(
     images: &[&[u8]],
+    spares: Option<Spares>,
     note: &[u8],
     pass: &[RawFd],
     is_trial: bool,
@@ -83,7 +89,7 @@ unsafe fn replace_process(
         return Err(Refused::Failed(format!("the restoring process has {threads} threads")));
     }
     let own_descriptors = sys::open_descriptors()?;
-    let mut files = manifest.requirements.open_files().map_err(Refused::Lacking)?;
+    let mut files = manifest.requirements.open_files(spares).map_err(Refused::Lacking)?;
     let directory = if is_trial { Path::new("/") } else { &manifest.requirements.directory };
     std::fs::create_dir_all(directory)?;
     let directory = rustix::fs::open(directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;

@@ -66,13 +66,13 @@ fn a_machine_is_told_which_libraries_it_lacks_and_a_copy_will_do() {
         map(4096, libc::MAP_PRIVATE, File::open(&library).unwrap().as_raw_fd());
         let written = capture(&path, &options(), drop).unwrap();
         let needed = Requirements::decode(&Index::read(&written.index).unwrap().requirements().encode()).unwrap();
-        assert_eq!(needed.lacking(), [""; 0]);
+        assert_eq!(needed.lacking(None), [""; 0]);
 
         fs::write(&library, build(2)).unwrap();
         let differs = format!("the file {} as it was (4096 bytes): the one here differs", library.display());
         assert_eq!(trial(&[&fs::read(&path).unwrap()]), Err(Refused::Lacking(vec![differs])));
         fs::remove_file(&library).unwrap();
-        assert!(needed.lacking()[0].starts_with(&format!("the file {}: No such file", library.display())));
+        assert!(needed.lacking(None)[0].starts_with(&format!("the file {}: No such file", library.display())));
         fs::write(&library, build(1)).unwrap();
         assert_resumes(&[&path]);
     });

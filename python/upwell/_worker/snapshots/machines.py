@@ -41,6 +41,7 @@ class Needs(NamedTuple):
 def check_snapshot(node: str, requirements: bytes, made: dict[str, int]) -> list[str]:
     if get_runtime_context().get_node_id() != node:
         raise ConnectionError(f"node {node} is down")
+    _native.keep_spare_libraries(requirements)
     absent = [path for path, inode in made.items() if _inode_of(path) != inode]
     return _native.image_lacks(requirements) + [f"{path}, which it made in no shared folder" for path in absent[:1]]
 
@@ -68,6 +69,7 @@ class Machines:
         question = requirements, set(map(os.path.dirname, made))
         if self._agreed and self._agreed[0] == question and time.monotonic() < self._agreed[1]:
             return None
+        _native.keep_spare_libraries(requirements)
         others = self._one_node_of_each_other(needs.resources)
         wanted = min(len(others), _OTHER_COPIES + (len(others) + 1 >= _LARGE_CLUSTER_MACHINES))
         unasked, objection = _chooser.sample(sorted(others), min(len(others), _MAX_ASKED)), None
