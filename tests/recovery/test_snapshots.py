@@ -9,6 +9,7 @@ import shutil
 import socket
 import sys
 import tempfile
+import threading
 import time
 
 import numpy as np
@@ -18,6 +19,8 @@ import upwell
 from support import run_upwell, until
 
 OFTEN = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.2"}}
+NOT_YET = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "1000"}}
+"""For a step that is to have no savepoint until it has signed. One that was slow to load would have one at once."""
 
 
 @pytest.fixture
@@ -30,6 +33,7 @@ def sign(folder):
     """Leaves a file for each time that this line is run, replays included."""
     with upwell.unrecorded():
         os.close(tempfile.mkstemp(prefix="began", dir=folder)[0])
+    os.environ.update(OFTEN["env_vars"])
 
 
 def beginnings(folder):
@@ -78,7 +82,7 @@ def loop(ledger, folder):
         time.sleep(0.01)
 
 
-@upwell.remote
+@upwell.remote(runtime_env=NOT_YET)
 class Looper:
     def run(self, ledger, folder):
         return loop(ledger, folder)
@@ -133,6 +137,18 @@ def test_an_actor_that_cannot_be_pickled_comes_back_from_a_snapshot(testbed, tmp
         replies += upwell.get([simulator.step.remote() for _ in range(5)])
     assert replies == twin_steps(len(replies))
     assert beginnings(tmp_path) == 1
+
+
+def test_a_thread_that_is_started_after_a_snapshot_is_not_taken_for_its_writer(testbed):
+    def start_thread(_):
+        while len(sys._current_frames()) > 1:
+            time.sleep(0.01)
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+
+    ledger = Ledger.remote()
+    for act in lambda _: None, start_thread:
+        upwell.get(ledger.__ray_call__.remote(act))
+        until(lambda: testbed.listed("Ledger")[0]["replay_steps"] == 0)
 
 
 def test_an_actor_that_can_have_no_snapshot_turns_to_pickles(testbed):
@@ -236,7 +252,7 @@ def test_an_endless_method_goes_on_from_its_middle_again_and_again(testbed, tmp_
 
 def test_a_long_task_goes_on_from_its_middle(testbed, tmp_path):
     ledger = Ledger.remote()
-    result = upwell.remote(loop).remote(ledger, tmp_path)
+    result = upwell.remote(runtime_env=NOT_YET)(loop).remote(ledger, tmp_path)
     until(lambda: any(row["has_savepoint"] for row in testbed.listed("loop")))
     testbed.kill_node_of("loop")
     await_more(ledger)
@@ -266,7 +282,7 @@ def test_a_submitted_script_goes_on_from_its_middle_with_all_that_it_printed(idl
 
 
 def test_a_generator_goes_on_from_its_middle(testbed, tmp_path):
-    @upwell.remote
+    @upwell.remote(runtime_env=NOT_YET)
     class Source:
         def items(self):
             sign(tmp_path)
@@ -424,7 +440,7 @@ def test_a_snapshot_that_fits_no_machine_and_has_no_history_is_kept_until_one_th
 def test_a_task_whose_savepoints_fit_no_machine_is_replayed_from_its_beginning(testbed, tmp_path):
     library = library_in(tmp_path)
 
-    @upwell.remote
+    @upwell.remote(runtime_env=NOT_YET)
     def tied(ledger):
         with upwell.unrecorded(), contextlib.suppress(FileNotFoundError):
             os.open(library, os.O_RDONLY)

@@ -9,8 +9,9 @@ from __future__ import annotations
 import os
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Collection
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 from upwell import _futures
@@ -64,6 +65,13 @@ def at_next(frame: FrameType | None, act: Callable[[], object]) -> None:
         act()
     elif sys.getprofile() is None:
         sys.setprofile(look)
+
+
+def is_any_thread_in(code: CodeType) -> bool:
+    """A thread's ID would not tell, since the next to be started is given that of the last to have ended."""
+    tops = sys._current_frames()
+    del tops[threading.get_ident()]
+    return any(frame.f_code is code for top in tops.values() for frame, _ in traceback.walk_stack(top))
 
 
 def busy_thread(parked: Collection[int]) -> str | None:

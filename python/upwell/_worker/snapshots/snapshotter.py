@@ -58,8 +58,7 @@ class Snapshotter:
         self._pace = Pace()
         self._has_no_pickle = False
         self._pickled_s = 0.0
-        self._busy_thread: int | None = None
-        """The one that is capturing or writing an image."""
+        self._is_capturing = False
         self._step: tuple[bytes, float] | None = None
         """The last that was found to be long, and when."""
         self._made = 0
@@ -101,6 +100,8 @@ class Snapshotter:
         assert process.actor is not None
         if process.actor.settings.keeps_no_history or self.obstacle():
             return False
+        if not self.capturer.is_under_way():  # The last one's writer is about to end, and no other order may follow.
+            self._await_writer()
         is_news, self.is_in_use, self._has_no_pickle = not self._has_no_pickle, True, True
         first_after_s = 0 if process.actor.settings.checkpoint == "snapshot" else _FIRST_BETWEEN_CALLS_S
         is_last_chance = order.is_leaving and not self._is_busy()
@@ -161,7 +162,7 @@ class Snapshotter:
                 self._take(run)
 
     def _is_busy(self) -> bool:
-        return self._busy_thread in sys._current_frames() or self.capturer.is_under_way()
+        return self._is_capturing or self.capturer.is_under_way() or moments.is_any_thread_in(self._write.__code__)
 
     def _is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool) -> bool:
         if self._is_busy():
@@ -175,7 +176,7 @@ class Snapshotter:
         cursor = self.capturer.cursor() if run else b""
         if cursor is None:  # It has yet to get past its history.
             return False
-        subject, self._busy_thread = _subject(run), _thread.get_ident()
+        subject, self._is_capturing = _subject(run), True
         try:
             with unrecorded(), _unseen_reads():
                 return self._capture(subject, run, cursor, is_rehearsal)
@@ -184,8 +185,7 @@ class Snapshotter:
             self._decline(subject, run, reason)
             return False
         finally:
-            if self._busy_thread == _thread.get_ident():
-                self._busy_thread = None
+            self._is_capturing = False
 
     def _capture(self, subject: str, run: Run | None, cursor: bytes, is_rehearsal: bool) -> bool:
         if obstacle := self.obstacle():
@@ -219,7 +219,7 @@ class Snapshotter:
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=bool(actor and actor.is_replying))
             resources = process.actor.resources if process.actor else run.resources if run else {}
             work = self._writing, *outcome, _header(subject), Needs(resources, made.by_this_job()), made.unsynced(), run
-            self._busy_thread = _thread.start_new_thread(self._write, work)
+            _thread.start_new_thread(self._write, work)
         self._pace.restart()
         self._made = self.capturer.made
         return isinstance(outcome, _native.Resumed)
