@@ -103,7 +103,8 @@ class Snapshotter:
         if not self.capturer.is_under_way():  # The last one's writer is about to end, and no other order may follow.
             self._await_writer()
         is_news, self.is_in_use, self._has_no_pickle = not self._has_no_pickle, True, True
-        first_after_s = 0 if process.actor.settings.checkpoint == "snapshot" else _FIRST_BETWEEN_CALLS_S
+        is_urgent = order.is_pressing or process.actor.settings.checkpoint == "snapshot"
+        first_after_s = 0 if is_urgent else _FIRST_BETWEEN_CALLS_S
         is_last_chance = order.is_leaving and not self._is_busy()
         if is_last_chance or self._is_due(first_after_s, has_history=True, is_pressing=order.is_pressing):
             return self._has_lull() and self._take(None)

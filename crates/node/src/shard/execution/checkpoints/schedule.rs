@@ -168,7 +168,9 @@ impl Schedule {
             Urgency::Wanted => {
                 let unearned = (copying * WORTHWHILE_RATIO).saturating_sub(self.uncovered.work);
                 let idling = if self.uncovered.holds_objects { Duration::ZERO } else { unearned * IDLE_DISCOUNT };
-                self.interval().max((pause + copying) * WORTHWHILE_RATIO).max(idling)
+                let is_long = self.may_take_image && steps >= max_steps;
+                let interval = if is_long { self.interval / IMAGE_CHANCES } else { self.interval() };
+                interval.max((pause + copying) * WORTHWHILE_RATIO).max(idling)
             }
         };
         Some(self.since + rest)
@@ -216,6 +218,12 @@ mod tests {
         assert!(is_due(&schedule, Urgency::Overdue));
         schedule.may_take_image = true;
         assert_eq!([Urgency::Overdue, Urgency::Wanted].map(|urgency| is_due(&schedule, urgency)), [false, true]);
+    }
+
+    #[test]
+    fn a_first_image_is_wanted_sooner_if_the_log_is_long() {
+        let due_at = |steps| Schedule::new(Time(0), 0).due_at(Urgency::Wanted, steps).unwrap() - Time(0);
+        assert_eq!([MAX_STEPS - 1, MAX_STEPS].map(due_at), [INTERVAL, INTERVAL / IMAGE_CHANCES]);
     }
 
     #[test]
