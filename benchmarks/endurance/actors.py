@@ -119,20 +119,21 @@ def measure_history(calls: int = 1_000_000) -> dict:
     return {"points": points, "right": all(point["right"] for point in points)}
 
 
-@upwell.remote(checkpoint="pickle")
+@upwell.remote
 class Timekeeper:
     """Counts the whole gap between two calls as a pause if it was checkpointed in that gap."""
-
-    # Of the class, since what `__getstate__` does to an instance is undone.
-    was_saved = False
 
     def __init__(self) -> None:
         self.world, self.checkpoints, self.paused_s = bytearray(STATE_BYTES), 0, 0.0
         self.first_s = self.last_s = None
+        self.was_saved = False
+        _process.process.snapshot_hooks.append(self)
 
-    def __getstate__(self) -> dict:
-        type(self).was_saved = self.last_s is not None
-        return vars(self)
+    def before_snapshot(self) -> list[int]:
+        return []
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        self.was_saved = self.last_s is not None
 
     def step(self, ms: float) -> None:
         now_s = time.monotonic()
@@ -140,7 +141,7 @@ class Timekeeper:
         if self.was_saved:
             self.checkpoints += 1
             self.paused_s += now_s - self.last_s
-            type(self).was_saved = False
+            self.was_saved = False
         if ms:
             spin(ms)
         self.last_s = time.monotonic()
