@@ -12,11 +12,13 @@ import io
 import os
 import socket
 import time
+import weakref
 import zlib
 from types import FrameType
 from typing import Any
 
 from upwell._native import Recorder
+from upwell._process import process
 from upwell._recording import site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import commands, entropy, outside, sites
@@ -68,14 +70,34 @@ class _Exchange:
         """The server may be a child of this process. That is started again, and must be sent the same."""
 
 
+class _IdleConnections:
+    """An image leaves out their sockets. A server may hang up between two requests anyway, and a replay has none."""
+
+    def __init__(self) -> None:
+        self.known: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+        self._left: list[Any] = []
+
+    def before_snapshot(self) -> list[int]:
+        connected = [it for it in self.known.values() if isinstance(it.sock, socket.socket)]
+        self._left = [it for it in connected if it._HTTPConnection__state == "Idle" and not it.sock._io_refs]
+        return [it.sock.fileno() for it in self._left if it.sock.fileno() >= 0]
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        left, self._left = self._left, []
+        for connection in left if is_restored else ():
+            connection.sock.close()
+            connection.sock = None
+
+
 def _adapt(client: Any) -> None:
-    connection_class = client.HTTPConnection
+    connection_class, idle = client.HTTPConnection, _IdleConnections()
+    process.snapshot_hooks.append(idle)
     put, send, get = connection_class.putrequest, connection_class.send, connection_class.getresponse
 
     def putrequest(self: Any, method: str, url: str, *args: Any, **keywords: Any) -> None:
         if isinstance(self.sock, _NoSocket):
             self.sock = None
-        asker = outside.asker()
+        idle.known[id(self)], asker = self, outside.asker()
         self._upwell_exchange = asker and _Exchange(asker[0], self, method, url)
         put(self, method, url, *args, **keywords)
 
