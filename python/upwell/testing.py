@@ -115,6 +115,7 @@ class _Probe:
         used_modules = frozenset(origins.later_modules())
         cls, definitions = Parcel.of(*attached().session.get(self._code, None)).unpack()
         self._checkpointer = checkpoints.Checkpointer(cls, self._code[0], definitions, used_modules)
+        self._checkpointer.begin(uses_pickles=True)
         return cls
 
     def _checkpoint(self) -> Any:

@@ -3,14 +3,19 @@
 import contextlib
 import ctypes
 import gc
+import hashlib
+import http.client
+import http.server
 import os
 import random
 import shutil
 import socket
+import sqlite3
 import sys
 import tempfile
 import threading
 import time
+import zipfile
 
 import numpy as np
 import pytest
@@ -481,3 +486,93 @@ def test_a_history_is_not_given_up_for_a_snapshot_that_other_machines_could_not_
     (warning,) = until(testbed.warnings)
     assert "too few machines could restore it" in warning and "scratch, which it made in no shared folder" in warning
     assert testbed.listed("Scratcher")[0]["restores_from"] == "constructor"
+
+
+def check_images(testbed, actor, name, folder):
+    """Returns how often it has called `step`, whose reply must be that count."""
+    replies = []
+
+    def is_imaged():
+        replies.append(upwell.get(actor.step.remote()))
+        return testbed.listed(name)[0]["restores_from"] in ("snapshot", "savepoint")
+
+    until(is_imaged)
+    for kill in testbed.kill_worker_of, testbed.kill_node_of:
+        replies += upwell.get([actor.step.remote() for _ in range(3)])
+        kill(name)
+    replies += upwell.get([actor.step.remote() for _ in range(3)])
+    assert replies == list(range(1, len(replies) + 1))
+    assert beginnings(folder) == 1
+    return len(replies)
+
+
+def test_an_actor_has_snapshots_with_an_archive_and_temporary_files_open(testbed, tmp_path):
+    @upwell.remote
+    class Archiver:
+        def __init__(self):
+            sign(tmp_path)
+            self.archive = zipfile.ZipFile(tmp_path / "out.zip", "w")
+            self.spools = tempfile.TemporaryFile(), tempfile.NamedTemporaryFile(dir=tmp_path)  # noqa: SIM115
+
+        def step(self):
+            self.archive.writestr(str(len(self.archive.filelist)), "x")
+            for spool in self.spools:
+                spool.write(b"x")
+                spool.seek(0)
+            (count,) = {len(spool.read()) for spool in self.spools}
+            return count
+
+        def close(self):
+            self.archive.close()
+
+    archiver = Archiver.remote()
+    steps = check_images(testbed, archiver, "Archiver", tmp_path)
+    upwell.get(archiver.close.remote())
+    with zipfile.ZipFile(tmp_path / "out.zip") as archive:
+        assert [archive.read(name) for name in archive.namelist()] == [b"x"] * steps
+
+
+def test_an_actor_with_a_database_and_no_pickle_has_a_snapshot_with_each_reply(testbed, tmp_path):
+    @upwell.remote
+    class Recorder:
+        def __init__(self):
+            sign(tmp_path)
+            self.hash, self.database = hashlib.md5(), sqlite3.connect(tmp_path / "database")
+            self.database.execute("create table steps (number)")
+
+        def step(self):
+            with self.database:
+                return self.database.execute("insert into steps values (0)").lastrowid
+
+    check_images(testbed, Recorder.remote(), "Recorder", tmp_path)
+
+
+def test_an_actor_has_snapshots_with_a_connection_kept_alive(testbed, tmp_path):
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self):
+            posts.append(self.path)
+            self.send_response(200)
+            self.send_header("Content-Length", "1")
+            self.end_headers()
+            self.wfile.write(b"x")
+
+    @upwell.remote
+    class Poster:
+        def __init__(self, port):
+            sign(tmp_path)
+            self.connection, self.count = http.client.HTTPConnection("127.0.0.1", port), 0
+
+        def step(self):
+            self.connection.request("POST", "/")
+            self.count += len(self.connection.getresponse().read())
+            return self.count
+
+    posts = []
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            assert check_images(testbed, Poster.remote(server.server_port), "Poster", tmp_path) == len(posts)
+        finally:
+            server.shutdown()

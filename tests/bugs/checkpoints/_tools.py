@@ -27,7 +27,7 @@ def row_of(name):
 
 
 def outgrow_fallback(actor, name):
-    """Gives `work` far more than is kept behind a checkpoint, and waits for an image. Returns how many calls it made."""
+    """Gives `work` far more than is kept behind a checkpoint, and waits for an image. Returns how often."""
     calls = len(get([actor.work.remote(os.urandom(1 << 20)) for _ in range(30)]))
     assert until(lambda: row_of(name)["restores_from"] == "snapshot" and row_of(name)["replay_steps"] < 10, 90)
     return calls

@@ -79,9 +79,19 @@ class Checkpointer:
         self._library_globals = LibraryGlobals()
         self._variables = Variables(known.spotter, self._dependencies, self._measure)
         self._confusion: Exception | None = None
-        try:
+        with self._looking():
             self._variables.survey_code(definitions)
             self._survey(is_early=True)
+
+    def begin(self, *, uses_pickles: bool) -> None:
+        """Before the constructor. To measure a variable runs the hooks of its class, which an image has no need of."""
+        with self._looking():
+            self._variables.measure_new() if uses_pickles else self._variables.put_off_measuring()
+
+    @contextlib.contextmanager
+    def _looking(self) -> Iterator[None]:
+        try:
+            yield
         except Exception as error:  # A proxy may object to being looked at. That is no reason for the actor not to run.
             self._confusion = error
 
@@ -89,7 +99,6 @@ class Checkpointer:
         has_imported = self._variables.survey_modules(is_early=is_early, used_before=self._used_before)
         arrivals, self._arrivals = self._arrivals, {}
         self._dependencies.add([self._knowledge.actor_class, *arrivals.values()], has_imported=has_imported)
-        self._variables.measure_new()
         self._library_globals.watch(self._dependencies.unknown_packages())
 
     def note_functions(self, arguments: Iterable[Any]) -> None:
@@ -100,6 +109,7 @@ class Checkpointer:
         if self._confusion:
             raise pickle.PicklingError(f"its variables could not be listed: {self._confusion!r}")
         self._survey()
+        self._variables.measure_new()
         self._refuse_hidden_state()
         has_grown = True
         while has_grown:  # What is in the state may reach more than the actor's class does.
@@ -246,6 +256,7 @@ class Checkpointer:
         self._dependencies.remember(findings)
         ambient.Groundwork(*groundwork).lay()
         self._survey(is_early=True)
+        self._variables.measure_new()
         unpickler = StateUnpickler(stream, buffers, self._definitions)
         with sets.hashing_early([scopes.follow(path, self._definitions) for path in hashing]) as too_early:
             (state, variables, (settings, patches)), (layouts, outside) = unpickler.load(), unpickler.load()

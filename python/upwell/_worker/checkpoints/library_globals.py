@@ -7,6 +7,7 @@ changed them is replayed. What looks like a cache is passed over, since the libr
 from __future__ import annotations
 
 import collections
+import contextlib
 import itertools
 import re
 import sys
@@ -41,14 +42,16 @@ class LibraryGlobals:
 
     def _note_package(self, package: Any) -> None:
         self._packages.add(origins.package_of(getattr(package, "__name__", "")))
-        self._note_modules()
+        with contextlib.suppress(Exception):  # Its import must not fail. A pickle will meet the same, and be refused.
+            self._note_modules()
 
     def _note_modules(self) -> None:
-        self._module_count = len(sys.modules)
-        for name, module in list(sys.modules.items()):
+        modules = list(sys.modules.items())
+        for name, module in modules:
             is_new = origins.package_of(name) in self._packages and name not in self._first
             if is_new and origins.file_of(module) and not origins.is_users_module(name):
                 self._first[name] = dict(_summaries(name))
+        self._module_count = len(modules)
 
     def start_afresh(self) -> None:
         """Follows a restore, which may have had the library make its objects again."""

@@ -179,6 +179,11 @@ class Variables:
             scope.data[name] = value, self._measure(value, wants_digest)
         self._unmeasured.clear()
 
+    def put_off_measuring(self) -> None:
+        """What is measured after the actor has run tells nothing of what loading its code would give."""
+        for scope, _, _ in self._unmeasured:
+            scope.is_early = scope.is_pristine = False
+
     def to_save(self, *, is_lenient: bool) -> Saved:
         """If lenient, what cannot be pickled is left to the loading of the code, even if the actor uses it."""
         while self._lent:

@@ -154,6 +154,10 @@ class Handle:
         handle._total_bytes = handle._logged_bytes = total_bytes
         handle.serve(raw)
 
+    def note_reopening(self, *, is_gone: bool) -> None:
+        """An image has been restored. If the file `is_gone`, a placeholder has its number."""
+        self.inode, self._is_real = fstat(self.descriptor).st_ino, self._is_real and not is_gone
+
     def read(self, size_bytes: int | None = -1) -> bytes:
         wanted_bytes = -1 if size_bytes is None else size_bytes
         if not Recorder.is_recording():

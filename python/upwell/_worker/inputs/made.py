@@ -7,9 +7,7 @@ And after a checkpoint nothing would make them again, so they are synced ahead o
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import os
-import stat
 from typing import Any
 
 from upwell._process import process, thread
@@ -52,17 +50,6 @@ def by_this_job() -> list[str]:
 
 def _open_paths() -> set[str]:
     return {os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in os.listdir("/proc/self/fd")}
-
-
-def open_for_update() -> str | None:
-    """A file that is open for both reading and writing, as those of SQLite and of writable maps are."""
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):
-            if descriptor > 2 and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDWR:
-                status = os.fstat(descriptor)
-                if stat.S_ISREG(status.st_mode) and status.st_nlink:
-                    return os.readlink(f"/proc/self/fd/{descriptor}")
-    return None
 
 
 def unsynced() -> set[str]:

@@ -23,6 +23,7 @@ from upwell._worker.inputs import locations, made
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, signals
 from upwell._worker.snapshots.machines import Needs
+from upwell._worker.snapshots.open_files import OpenFiles
 from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
 from upwell._worker.snapshots.writing import Declined, Header, Writing
 
@@ -64,6 +65,8 @@ class Snapshotter:
         self._made = 0
         """How many IDs the process had made when its history was last cut."""
         self._streams = _standard_streams()
+        self._open_files = OpenFiles()
+        process.snapshot_hooks.append(self._open_files)
         if self._is_wanted:
             self.capturer.on_long_step(self._consider_step)
 
@@ -219,7 +222,8 @@ class Snapshotter:
         else:
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=bool(actor and actor.is_replying))
             resources = process.actor.resources if process.actor else run.resources if run else {}
-            work = self._writing, *outcome, _header(subject), Needs(resources, made.by_this_job()), made.unsynced(), run
+            needs = Needs(resources, made.by_this_job() + self._open_files.paths)
+            work = self._writing, *outcome, _header(subject), needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
         self._pace.restart()
         self._made = self.capturer.made

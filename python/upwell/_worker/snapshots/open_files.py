@@ -1,0 +1,139 @@
+"""Files that are open for both reading and writing. An image holds only those that this module answers for.
+
+A restored process would find its own later writes in such a file. That does no harm if what it reads there is recorded,
+as it is through a `Handle`. And a file that has no path ends with its process, so it can travel in memory.
+"""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import fcntl
+import io
+import os
+import stat
+from typing import NamedTuple
+
+from upwell._worker.inputs import handles
+
+_MAX_CARRIED_BYTES = 64 << 20
+_SQLITE = b"SQLite format 3\0"
+_IN_MEMORY = "/memfd:"
+
+
+class _File(NamedTuple):
+    descriptor: int
+    path: str
+    status: os.stat_result
+    flags: int
+    position: int
+    is_inheritable: bool
+
+
+def unheld() -> str | None:
+    """The path of one that no image can hold, as none can a writable map's."""
+    return next((it.path for it in _sort()[1] if it.status.st_nlink), None)
+
+
+class Databases:
+    """The process's SQLite files, where a replay would find its own writes. It asks no connection, as a pickle does."""
+
+    def __init__(self) -> None:
+        self._descriptors: list[int] = []
+        self._versions: list[tuple[int, int] | None] = []
+
+    def find(self) -> bool:
+        """Whether there are any."""
+        self._descriptors = [it.descriptor for it in _sort()[0] if it.status.st_nlink and _is_database(it)]
+        return bool(self._descriptors)
+
+    def is_due(self) -> bool:
+        """Whether one has changed since this was last asked."""
+        earlier, self._versions = self._versions, list(map(_version, self._descriptors))
+        return earlier != self._versions
+
+
+def _version(descriptor: int) -> tuple[int, int] | None:
+    with contextlib.suppress(OSError):
+        status = os.fstat(descriptor)
+        return status.st_size, status.st_mtime_ns
+    return None
+
+
+def _sort() -> tuple[list[_File], list[_File]]:
+    """Those that can be held, and the others. A map of Python's has a descriptor of its own."""
+    files = []
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            flags, status = fcntl.fcntl(descriptor, fcntl.F_GETFL), os.fstat(descriptor)
+            if descriptor > 2 and flags & os.O_ACCMODE == os.O_RDWR and stat.S_ISREG(status.st_mode):
+                path, position = os.readlink(f"/proc/self/fd/{descriptor}"), os.lseek(descriptor, 0, os.SEEK_CUR)
+                flags &= os.O_ACCMODE | os.O_APPEND | os.O_SYNC
+                files.append(_File(descriptor, path, status, flags, position, os.get_inheritable(descriptor)))
+    openings = collections.Counter((it.status.st_dev, it.status.st_ino) for it in files)
+    held = [it for it in files if openings[it.status.st_dev, it.status.st_ino] == 1 and _can_be_held(it)]
+    return held, [it for it in files if it not in held]
+
+
+def _can_be_held(file: _File) -> bool:
+    with io.FileIO(f"/proc/self/fdinfo/{file.descriptor}") as about:
+        if b"\nlock:" in about.readall():
+            return False
+    is_recorded = handles.find(file.descriptor) is not None
+    if file.status.st_nlink:
+        return is_recorded or _is_database(file)
+    is_small = file.status.st_size <= _MAX_CARRIED_BYTES or not file.status.st_blocks
+    return is_small and (is_recorded or not file.path.startswith(_IN_MEMORY))  # That may be another process's too.
+
+
+def _is_database(file: _File) -> bool:
+    """SQLite begins each transaction by looking for what has changed."""
+    return os.pread(file.descriptor, len(_SQLITE), 0) == _SQLITE
+
+
+class OpenFiles:
+    def __init__(self) -> None:
+        self.paths: list[str] = []
+        """Of those that the last image needs in place."""
+        self._saved: list[tuple[_File, handles.Handle | None, bytes]] = []
+
+    def before_snapshot(self) -> list[int]:
+        self._saved = [(it, handles.find(it.descriptor), _secure(it)) for it in _sort()[0]]
+        self.paths = [it.path for it, _, _ in self._saved if it.status.st_nlink]
+        return [it.descriptor for it, _, _ in self._saved]
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        saved, self._saved = self._saved, []
+        for file, handle, contents in saved if is_restored else ():
+            try:
+                opened, is_gone = _reopen(file, contents), False
+            except OSError:  # A call that is about to be replayed may have moved it.
+                opened, is_gone = handles.placeholder(file.status.st_size), True
+            os.lseek(opened, file.position, os.SEEK_SET)
+            os.dup2(opened, file.descriptor, inheritable=file.is_inheritable)
+            os.close(opened)
+            if handle:
+                handle.note_reopening(is_gone=is_gone)
+
+
+def _secure(file: _File) -> bytes:
+    """Syncs one that has a path, and reads one that has none."""
+    if file.status.st_nlink:
+        os.fdatasync(file.descriptor)
+        return b""
+    return os.pread(file.descriptor, file.status.st_size, 0) if file.status.st_blocks else b""
+
+
+def _reopen(file: _File, contents: bytes) -> int:
+    if file.status.st_nlink:
+        return os.open(file.path, file.flags)
+    opened = None
+    if not file.path.startswith(_IN_MEMORY):
+        with contextlib.suppress(OSError):
+            opened = os.open(os.path.dirname(file.path), os.O_RDWR | os.O_TMPFILE, 0o600)
+    opened = handles.placeholder() if opened is None else opened
+    with io.BufferedWriter(io.FileIO(opened, "w", closefd=False)) as copy:
+        copy.write(contents)
+        copy.truncate(file.status.st_size)
+    fcntl.fcntl(opened, fcntl.F_SETFL, file.flags)
+    return opened
