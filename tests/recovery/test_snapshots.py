@@ -539,6 +539,7 @@ def test_an_actor_with_a_database_and_no_pickle_has_a_snapshot_with_each_reply(t
             sign(tmp_path)
             self.hash, self.database = hashlib.md5(), sqlite3.connect(tmp_path / "database")
             self.database.execute("create table steps (number)")
+            self.reader = sqlite3.connect(tmp_path / "database")
 
         def step(self):
             with self.database:

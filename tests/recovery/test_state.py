@@ -388,7 +388,7 @@ def test_a_library_that_is_installed_in_some_other_folder_is_not_taken_for_the_u
 def test_large_data_that_came_with_the_code_is_not_copied_until_it_changes():
     weights = np.ones(1 << 20)
 
-    @upwell.remote
+    @upwell.remote(checkpoint="pickle")
     class Reader:
         def __init__(self):
             self.weights = weights

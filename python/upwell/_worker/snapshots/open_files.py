@@ -71,17 +71,19 @@ def _sort() -> tuple[list[_File], list[_File]]:
                 flags &= os.O_ACCMODE | os.O_APPEND | os.O_SYNC
                 files.append(_File(descriptor, path, status, flags, position, os.get_inheritable(descriptor)))
     openings = collections.Counter((it.status.st_dev, it.status.st_ino) for it in files)
-    held = [it for it in files if openings[it.status.st_dev, it.status.st_ino] == 1 and _can_be_held(it)]
+    held = [it for it in files if _can_be_held(it, openings[it.status.st_dev, it.status.st_ino])]
     return held, [it for it in files if it not in held]
 
 
-def _can_be_held(file: _File) -> bool:
+def _can_be_held(file: _File, openings: int) -> bool:
     with io.FileIO(f"/proc/self/fdinfo/{file.descriptor}") as about:
         if b"\nlock:" in about.readall():
             return False
+    if file.status.st_nlink and _is_database(file):
+        return True
     is_recorded = handles.find(file.descriptor) is not None
-    if file.status.st_nlink:
-        return is_recorded or _is_database(file)
+    if file.status.st_nlink or openings > 1:
+        return is_recorded and openings == 1
     is_small = file.status.st_size <= _MAX_CARRIED_BYTES or not file.status.st_blocks
     return is_small and (is_recorded or not file.path.startswith(_IN_MEMORY))  # That may be another process's too.
 
