@@ -35,7 +35,9 @@ def main():
         "small instances": (Holder, [lambda: list(map(Item, range(ITEMS)))], 2),
     }
     for name, (cls, args, count) in cases.items():
-        took_s = upwell.get(upwell.remote(cls).remote(*args).__ray_call__.remote(time_saves_s, count))
+        took_s = upwell.get(
+            upwell.remote(checkpoint="pickle")(cls).remote(*args).__ray_call__.remote(time_saves_s, count)
+        )
         print(f"{name:26}{took_s * 1e6:10,.0f} µs")
 
 
