@@ -6,9 +6,10 @@ The command now asks every node for the tasks and actors of the job's driver, en
 find none. Detached actors stay. A node that ends a worker's actor or unfinished task also kills the descendants in its process
 group.
 
-At first it did not see the far end of a long queue, which is kept encoded, and it ended too much ([O15](O15-stop-ends-service.md)).
+At first it did not see the far end of a long queue, which is kept encoded. It did nothing once the script had ended, and it
+ended too much ([O15](O15-stop-ends-service.md)).
 
-Tests: `stop_leaves_work_running.py` and `stop_misses_long_queue.py` in `tests/bugs/commands`.
+Tests: `stop_leaves_work_running.py`, `stop_misses_long_queue.py` and `stop_ignores_job_whose_script_ended.py` in `tests/bugs/commands`.
 
 Protocol: `Query::driver`. An actor's subprocesses now end with it, unless they have a group of their own. A round ends at most
 2,000 tasks in each shard, and after 300 rounds the command says that work may be left.

@@ -11,6 +11,7 @@ use crate::words;
 
 /// The class of the actor that runs a submitted script.
 pub const SCRIPT_CLASS: &str = "SubmittedScript";
+pub const SCRIPT_METHOD: &str = "run_submitted_script";
 
 #[derive(Clone, Default, Serialize)]
 pub struct NodeRow {

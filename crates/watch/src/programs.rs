@@ -7,12 +7,10 @@ use upwell_protocol::watch::{Account, Finished};
 use upwell_protocol::{CallerId, Incarnation};
 
 use crate::line::Sighting;
-use crate::listing::SCRIPT_CLASS;
+use crate::listing::{SCRIPT_CLASS, SCRIPT_METHOD};
 
 /// Beyond this, the one that has been idle longest is forgotten.
 const MAX_PROGRAMS: usize = 200;
-/// Like its class, this is no function of the user's.
-const SCRIPT_METHOD: &str = "run_submitted_script";
 
 /// What nodes have counted. It outlasts them, for as long as the watcher runs.
 #[derive(Default)]

@@ -14,7 +14,8 @@ use serde_json::json;
 use upwell_link::private;
 use upwell_protocol::watch::{JobReport, Query, State};
 use upwell_protocol::{CallerId, ObjectId};
-use upwell_watch::{Line, NODES_PER_S, Site, listing::SCRIPT_CLASS, words};
+use upwell_watch::listing::{SCRIPT_CLASS, SCRIPT_METHOD};
+use upwell_watch::{Line, NODES_PER_S, Site, words};
 
 use self::args::{Dashboard, Explain, Logs, Stop, Verb};
 use crate::error::Error;
@@ -145,6 +146,11 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
         None => successor_of(&mut line, *job)?,
     };
     let Some(found) = found else {
+        let driver = job.task.caller;
+        if has_run_script(&mut line, driver)? && stop_program(&mut line, driver, |it| jobs::stop(target, it, python))? {
+            say("The script had ended. What it had left running has been stopped.");
+            return Ok(());
+        }
         return Err(Error::NothingToStop(explanation.chain[0].text.clone()));
     };
     let host =
@@ -179,13 +185,22 @@ fn successor_of(line: &mut Line, job: ObjectId) -> Result<Option<JobReport>, Err
     Ok(call.map(|call| upwell_watch::explain(line, call)).transpose()?.and_then(|it| it.job))
 }
 
+/// Such a driver is an `upwell submit`, and has made nothing but the job.
+fn has_run_script(line: &mut Line, driver: CallerId) -> Result<bool, Error> {
+    let peers = line.peers(None)?;
+    let sightings = line.ask(&peers, |_| Query { programs: u32::MAX, ..Query::default() });
+    let mut programs = sightings.into_iter().flat_map(|sighting| sighting.seen.account.programs);
+    Ok(programs.any(|it| it.driver == driver && it.functions.iter().any(|(name, _)| name == SCRIPT_METHOD)))
+}
+
 /// Ends every task and actor that has this driver, however it came about, but for detached actors and their own.
+/// Returns whether there was any.
 fn stop_program(
     line: &mut Line,
     driver: CallerId,
     stop: impl Fn(&[(&str, ObjectId)]) -> Result<(), Error>,
-) -> Result<(), Error> {
-    let (mut quiet_rounds, mut busy_rounds) = (0, 0);
+) -> Result<bool, Error> {
+    let (mut quiet_rounds, mut busy_rounds, mut has_found) = (0, 0, false);
     // What is on its way between two nodes is seen at neither.
     while quiet_rounds < QUIET_ROUNDS {
         let peers = line.peers(None)?;
@@ -199,6 +214,7 @@ fn stop_program(
             .collect();
         if !work.is_empty() {
             stop(&work)?;
+            has_found = true;
         }
         if is_complete && work.is_empty() {
             quiet_rounds += 1;
@@ -209,5 +225,5 @@ fn stop_program(
         }
         thread::sleep(STOP_ROUND_GAP);
     }
-    Ok(())
+    Ok(has_found)
 }
