@@ -733,10 +733,20 @@ class Spooler:
     def stop(self) -> None:
         """Returns once all that was in the pipes is in the files."""
 
+    @staticmethod
+    def listen_for_faults() -> None:
+        """If this process comes to run a script, and crashes, the end of its output is sent to its follower."""
+
     def prepare_ending(
-        self, session: Session, step: bytes, offsets: Sequence[int], result: Outgoing, checkpoint: Outgoing | None
+        self,
+        session: Session,
+        step: bytes,
+        follower: tuple[str, str],
+        offsets: Sequence[int],
+        result: Outgoing,
+        checkpoint: Outgoing | None,
     ) -> None:
-        """How the step is finished, by `end_script` or by C's `exit`.
+        """How the step is finished, by `end_script` or by C's `exit`. `follower` is a driver and a topic.
 
         The buffers of `result` are then replaced by the status, as one byte, and by each file from its offset on.
         """

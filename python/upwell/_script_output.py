@@ -141,7 +141,8 @@ class Output:
         blanks = [pickle.PickleBuffer(b"") for _ in range(3)]
         result = dumps(Ending(blanks[0], blanks[1:], [stream.pieces for stream in self._streams], successor))
         offsets = [stream.saved_bytes for stream in self._streams]
-        self._spooler.prepare_ending(self._session, self._step, offsets, result, self._checkpoint)
+        follower = self._driver, OUTPUT_TOPIC
+        self._spooler.prepare_ending(self._session, self._step, follower, offsets, result, self._checkpoint)
 
     def before_snapshot(self) -> list[int]:
         self._spooler.stop()

@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, poll};
 use upwell_client::{Host, Outgoing, Performer, Plain, Worker};
-use upwell_protocol::{ObjectId, TaskId};
+use upwell_protocol::{CallerId, ObjectId, TaskId, session::Notice};
 
-use crate::{host::Interpreter, payload::Source, session::Session};
+use crate::{host::Interpreter, payload::Source, session::Session, text};
 
 /// As much as a pipe can be made to hold, so that one read empties it.
 const PIPE_BYTES: usize = 1 << 20;
@@ -20,6 +20,11 @@ const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 /// What Python exits with if it cannot flush its streams.
 const FLUSH_FAILED: u8 = 120;
+const FAULTS: [libc::c_int; 5] = [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGABRT];
+/// A process whose memory is damaged may hang in its handler, and is then ended by an alarm.
+const FAULT_PATIENCE_S: u32 = 5;
+/// Of each stream of a script that has crashed. It is as much as any event has.
+const LAST_OUTPUT_BYTES: u64 = 256 << 10;
 
 unsafe extern "C" {
     fn on_exit(handler: extern "C" fn(libc::c_int, *mut libc::c_void), argument: *mut libc::c_void) -> libc::c_int;
@@ -76,10 +81,17 @@ impl Spooler {
         self.join();
     }
 
+    #[staticmethod]
+    fn listen_for_faults() {
+        // SAFETY: the handler has the signature that is asked for.
+        FAULTS.into_iter().for_each(|fault| _ = unsafe { libc::signal(fault, handle_fault as *const () as usize) });
+    }
+
     fn prepare_ending(
         this: &Bound<Self>,
         session: &Session,
         step: [u8; 24],
+        follower: (String, String),
         offsets: [u64; 2],
         result: &Bound<PyAny>,
         checkpoint: Option<&Bound<PyAny>>,
@@ -88,7 +100,9 @@ impl Spooler {
         let copy = |payload| Source::new(Some(&client), payload).map(Payload::new);
         let (result, checkpoint) = (copy(result)?, checkpoint.map(copy).transpose()?);
         let (spooler, pid) = (this.clone().unbind(), process::id());
-        let earlier = ENDING.lock().replace(Ending { client, step, pid, spooler, offsets, result, checkpoint });
+        let follower = (text::parse_id(&follower.0)?, follower.1);
+        let earlier =
+            ENDING.lock().replace(Ending { client, step, follower, pid, spooler, offsets, result, checkpoint });
         if earlier.is_none() {
             // SAFETY: the handler has the signature that is asked for, and this library is never unloaded.
             unsafe { on_exit(handle_exit, ptr::null_mut()) };
@@ -117,11 +131,27 @@ impl Spooler {
 
 /// C code has called `exit`, which has already destroyed this thread's own variables.
 extern "C" fn handle_exit(status: libc::c_int, _: *mut libc::c_void) {
-    let ending = ENDING.try_lock_for(LOCK_PATIENCE).and_then(|mut it| it.take_if(|it| it.pid == process::id()));
-    if let Some(ending) = ending {
+    if let Some(ending) = Ending::take() {
         // SAFETY: it has no preconditions.
         unsafe { libc::fflush(ptr::null_mut()) };
         _ = thread::Builder::new().spawn(move || ending.report(&Plain, status as u8)).map(JoinHandle::join);
+    }
+}
+
+extern "C" fn handle_fault(signal: libc::c_int) {
+    // SAFETY: what is done between these calls is not async-signal-safe. But the process is ending in any case, and the
+    // alarm sees to it that it does.
+    unsafe {
+        libc::signal(signal, libc::SIG_DFL);
+        if let Some(ending) = Ending::take() {
+            libc::signal(libc::SIGALRM, libc::SIG_DFL);
+            libc::alarm(FAULT_PATIENCE_S);
+            // This thread may be on the small stack that is kept for signals.
+            _ = thread::Builder::new()
+                .spawn(move || mem::ManuallyDrop::new(ending).send_last_output())
+                .map(JoinHandle::join);
+        }
+        libc::raise(signal);
     }
 }
 
@@ -185,6 +215,7 @@ impl Payload {
 struct Ending {
     client: Arc<upwell_client::Session>,
     step: TaskId,
+    follower: (CallerId, String),
     /// A forked child has no part in it.
     pid: u32,
     spooler: Py<Spooler>,
@@ -194,6 +225,22 @@ struct Ending {
 }
 
 impl Ending {
+    fn take() -> Option<Self> {
+        ENDING.try_lock_for(LOCK_PATIENCE)?.take_if(|it| it.pid == process::id())
+    }
+
+    /// As events, in the form that `_script_output.py` gives them.
+    fn send_last_output(&self) -> Option<()> {
+        let (driver, topic) = &self.follower;
+        for (index, stream) in self.spooler.get().join()?.iter().enumerate() {
+            let offset = stream.file.metadata().ok()?.len().saturating_sub(LAST_OUTPUT_BYTES).max(self.offsets[index]);
+            let latin: String = stream.read_from(offset).ok()?.into_iter().map(char::from).collect();
+            let event = Notice::Event { topic: topic.clone(), text: format!("{index} {offset} {latin}") };
+            self.client.notify(*driver, event).ok()?;
+        }
+        Some(())
+    }
+
     fn report(&self, host: &impl Host, status: u8) -> ! {
         let worker = Worker(&self.client);
         Performer(&self.client).act_for(Some(self.step));

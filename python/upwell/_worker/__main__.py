@@ -163,6 +163,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             _overhear_termination()
             _hand_over_output(control)
+            _native.Spooler.listen_for_faults()  # First, so that its turn comes after the stack is written.
             faulthandler.enable(2)
             _native.allow_tracing_by(node)  # For `upwell stack`.
             if "PYTHONBREAKPOINT" not in os.environ:
