@@ -352,6 +352,8 @@ def resolve(address: str | None) -> str | None:
         address = os.environ.get("UPWELL_ADDRESS") or address
     if address is None:
         return running_here()
+    if address == "auto" and not started_here and (socket := os.environ.get("UPWELL_SOCKET")):
+        return f"unix:{socket}"  # A worker has started this process.
     if address == "auto" and not (address := started_here[-1] if started_here else running_here()):
         raise ConnectionError(
             'init(address="auto") found no UPWELL_ADDRESS, and no running cluster that was started on this machine '

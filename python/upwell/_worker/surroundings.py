@@ -7,6 +7,7 @@ import importlib
 import os
 import sys
 
+from upwell import _as_ray
 from upwell._code import planters
 from upwell._native import Performer
 from upwell._process import Attachment, Package
@@ -73,6 +74,8 @@ class Surroundings:
             entries = [*folders, *filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))]
             os.environ["PYTHONPATH"] = os.pathsep.join(entries)
             sys.path[:] = dict.fromkeys([*(os.path.normpath(os.path.join(directory, it)) for it in entries), *sys.path])
+        if _as_ray.FOLDER in sys.path and _as_ray.FOLDER not in (inherited := os.environ.get("PYTHONPATH", "")):
+            os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [_as_ray.FOLDER, inherited]))
         gpus.show()
 
 
