@@ -74,6 +74,8 @@ pub enum Error {
     Unreachable(SocketAddr),
     #[error("the disk failed at {path}: {source}; the node stops rather than vouch for data that it may not have")]
     Disk { path: PathBuf, source: io::Error },
+    #[error("cannot use the folder {dir}: {source}")]
+    Refused { dir: PathBuf, source: io::Error },
     #[error("{variable} must be {choices}")]
     Setting { variable: &'static str, choices: &'static str },
     #[error("the operating system refused the node something that it needs: {0}")]

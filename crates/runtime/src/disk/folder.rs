@@ -146,7 +146,8 @@ pub fn is_vacant_folder_of(dir: &Path, cluster: Fingerprint) -> bool {
 
 /// Refuses a folder that is another user's, or that is neither a node's nor as good as empty. It changes nothing.
 pub fn check_folder(dir: &Path) -> Result<(), Error> {
-    private::check(dir).at(dir)?;
+    let refused = |source| Error::Refused { dir: dir.to_owned(), source };
+    private::check(dir).map_err(refused)?;
     // Either may have been lost or damaged.
     let has_parts = PARTS.iter().filter(|part| dir.join(part).is_dir()).count();
     let has_id = fs::read(dir.join("id")).is_ok_and(|text| parse_id(&text).is_some());
@@ -163,7 +164,7 @@ pub fn check_folder(dir: &Path) -> Result<(), Error> {
         name => name.ends_with(".log") || (path.metadata().is_ok_and(is_small_file) && Key::load(path).is_ok()),
     };
     match fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path()).find(|path| !is_expected(path)) {
-        Some(file) => private::check(&file).at(dir).and(Err(Error::OtherFiles { dir: dir.to_owned(), file })),
+        Some(file) => private::check(&file).map_err(refused).and(Err(Error::OtherFiles { dir: dir.to_owned(), file })),
         None => Ok(()),
     }
 }
