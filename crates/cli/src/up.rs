@@ -125,7 +125,6 @@ fn is_down(node: LocalNode) -> bool {
 }
 
 fn start_and_wait(cluster: &Cluster, python: &Python) -> Result<Answers, Error> {
-    cluster.key.install()?;
     let ids: Vec<NodeId> = cluster.nodes().map(|node| node.id).collect();
     keep_started(cluster, &ids, python, |answers| {
         let accounts: Result<Vec<_>, _> = ids.iter().map(|id| answers.get(id).ok_or(Unready::Silent(*id))).collect();
@@ -140,6 +139,7 @@ fn keep_started(
     python: &Python,
     check: impl Fn(&Answers) -> Result<(), Unready>,
 ) -> Result<Answers, Error> {
+    cluster.key.install()?;
     let mut started: BTreeMap<NodeId, Child> = BTreeMap::new();
     let began = Instant::now();
     loop {
