@@ -125,6 +125,14 @@ impl Coordinator {
         }
     }
 
+    /// As good as an answer to a ping.
+    pub fn handle_busy(&mut self, now: Time, peer: Peer) {
+        let now = self.stir(now);
+        if let Some(leader) = &mut self.office.leader {
+            leader.handle_pong(now, peer, &mut self.office.delays);
+        }
+    }
+
     /// A connection to `address` broke. Calling again at once finds a killed process without waiting for a beat.
     pub fn handle_disconnected(&mut self, now: Time, address: SocketAddr) {
         self.stir(now);

@@ -35,6 +35,8 @@ pub enum Input {
     Terminate,
     /// A connection to this address was refused, so no node is listening there. A mere reset or silence is not this.
     Refused(SocketAddr),
+    /// That node is alive, but in too long a turn to answer.
+    Busy(Peer),
     /// A connection to this address broke, so recent messages may be lost.
     Disconnected(SocketAddr),
     Synced {

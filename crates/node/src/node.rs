@@ -85,6 +85,7 @@ impl Node {
 
         match input {
             Input::Message { from, message } => self.handle_message(now, from, message),
+            Input::Busy(peer) => self.coordinator.handle_busy(now, peer),
             Input::Refused(address) => self.coordinator.handle_refused(now, address),
             Input::Disconnected(address) => {
                 self.coordinator.handle_disconnected(now, address);

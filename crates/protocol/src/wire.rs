@@ -31,6 +31,8 @@ pub enum Hello {
     Watch(Box<Query>),
     /// Answered by one [`NodeFrame::Finding`].
     Debug(Box<Inquiry>),
+    /// To a voter, for a node that is too busy to answer it. Nothing follows.
+    Busy(Peer),
 }
 
 /// Part of a blob. The chunks of one blob come in order.

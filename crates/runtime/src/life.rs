@@ -13,7 +13,7 @@ use upwell_node::{Config, Input, Limits, Node, Output};
 use upwell_protocol::watch::{Account, Observation, Query, Usage};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{
-    DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, Volume, earliest,
+    DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, View, Volume, earliest,
 };
 
 use crate::blobs::{Blobs, Manner, Partials};
@@ -22,7 +22,7 @@ use crate::disk::{LogScrubber, VolumeWriter};
 use crate::host::Host;
 use crate::log::EventLog;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
-use crate::net::{Door, IoThreads, Parcel, Peers, Receivers, Senders, Source};
+use crate::net::{Door, IoThreads, Parcel, Peers, Receivers, Senders, Source, Voucher};
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, heap::HeapTrimmer, signals};
 use crate::sessions::{Sessions, Template};
@@ -42,6 +42,7 @@ pub trait Core {
     fn handle(&mut self, now: Time, input: Input);
     fn poll(&mut self, now: Time, outputs: &mut Vec<Output>);
     fn deadline(&self) -> Option<Time>;
+    fn view(&self) -> Option<&View>;
     fn status(&self) -> Status;
     fn account(&self, now: Time, query: &Query) -> Account;
 }
@@ -57,6 +58,10 @@ impl Core for Node {
 
     fn deadline(&self) -> Option<Time> {
         Node::deadline(self)
+    }
+
+    fn view(&self) -> Option<&View> {
+        Node::view(self).map(Arc::as_ref)
     }
 
     fn status(&self) -> Status {
@@ -88,6 +93,7 @@ pub struct Life<C> {
     /// The log's and the coordinator's, unless the node is embedded.
     volumes: Option<[VolumeWriter; 2]>,
     _scrubber: Option<LogScrubber>,
+    voucher: Option<Voucher>,
     poll: Poll,
     alarm: Alarm,
     heap: HeapTrimmer,
@@ -144,6 +150,7 @@ impl<C: Core> Life<C> {
             replays_go_first: threads::may_raise_priority(),
         };
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
+        let voucher = tcp.as_ref().map(|_| Voucher::start(peer, host.tls.clone(), options.timeouts)).transpose()?;
         let door = Door::open(tcp, host.tls.clone(), peer, mailbox.clone())?;
         let partials = Arc::<Partials>::default();
         let io_threads = IoThreads::start(IoThreads::count_for(options), &mailbox)?;
@@ -163,6 +170,7 @@ impl<C: Core> Life<C> {
             blobs,
             volumes,
             _scrubber,
+            voucher,
             poll,
             mailbox,
             mail,
@@ -185,6 +193,7 @@ impl<C: Core> Life<C> {
                 return ending;
             }
             self.write(clock::now());
+            self.voucher.iter().for_each(Voucher::end_turn);
             let took = woke_at.elapsed();
             self.spinner.handle_work(took);
             self.io_threads.set_in_use(|| self.spinner.wants_help());
@@ -192,7 +201,9 @@ impl<C: Core> Life<C> {
             self.outwait_hung_disk()?;
             self.wait(&mut events)?;
             woke_at = Instant::now();
-            self.read(clock::now(), &events)?;
+            let now = clock::now();
+            self.voucher.iter_mut().for_each(|voucher| voucher.begin_turn(now, self.core.view()));
+            self.read(now, &events)?;
         }
     }
 

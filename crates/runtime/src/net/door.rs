@@ -11,6 +11,7 @@ use std::sync::mpsc::Receiver;
 
 use mio::{Events, Poll, Registry, Token};
 use upwell_link::{Error, tls::Tls};
+use upwell_node::Input;
 use upwell_protocol::{Duration, Peer, Set, Time, wire::Hello};
 
 use super::connection::{keep_probing, slowness, tune};
@@ -318,6 +319,7 @@ impl Porter {
                 | Hello::Debug(_)),
                 false,
             ) => Meeting::Client { connection, hello },
+            (Hello::Busy(peer), false) => return self.mailbox.tell(Input::Busy(peer)),
             (Hello::Blobs, false) => Meeting::Blobs(connection),
             (Hello::Node(_) | Hello::Worker(_), false) => return,
         }));

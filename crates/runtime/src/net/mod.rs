@@ -8,6 +8,7 @@ mod peers;
 mod receivers;
 mod senders;
 mod switchboard;
+mod vouching;
 
 pub use connection::Connection;
 pub use door::Door;
@@ -16,3 +17,4 @@ pub use peers::Peers;
 pub use receivers::Receivers;
 pub use senders::{Parcel, Senders, Source};
 pub use switchboard::{Line, Switchboard};
+pub use vouching::Voucher;

@@ -44,6 +44,10 @@ impl Core for Puppet {
         Some(clock::now() + Duration::from_millis(1))
     }
 
+    fn view(&self) -> Option<&View> {
+        None
+    }
+
     fn status(&self) -> Status {
         Status { node: self.node, view: None, leader: None, ready: false, disk: None, counts: Counts::default() }
     }
