@@ -12,6 +12,7 @@ mod vigil;
 use std::mem;
 use std::time::{Duration, Instant};
 
+use upwell_link::frame::FRAME_LIMIT_BYTES;
 use upwell_protocol::session::{Finish, Op};
 use upwell_protocol::{Digest, Failure, INLINE_LIMIT_BYTES, Kind, Spec, Variables, codec};
 use upwell_session::Context;
@@ -28,7 +29,10 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A step's results are one request and one record. Once this much of them is inline, the others become blobs...
 const INLINE_RESULTS_BYTES: usize = 32 << 20;
 /// ...but for small ones, which cost a node far more as blobs, each with a file, than in one long record.
-const ALWAYS_INLINE_BYTES: usize = 8 << 10;
+const SMALL_RESULT_BYTES: usize = 8 << 10;
+/// Once this much is inline, only those are that are no longer than the name of a blob, so that the request fits a frame.
+const INLINE_SMALL_RESULTS_BYTES: usize = FRAME_LIMIT_BYTES / 4 * 3;
+const TINY_RESULT_BYTES: usize = 64;
 const SWEEP_DELAY: Duration = Duration::from_millis(250);
 
 /// The worker's side of a [`Session`].
@@ -122,7 +126,7 @@ impl Worker<'_> {
 
         let mut hash = digest_of.filter(|_| !step.is_task).map(|it| author.digest(host, it)).unwrap_or_default().into();
         let (mut values, mut blobs) = (Vec::with_capacity(results.len()), Vec::new());
-        let mut room_bytes = INLINE_RESULTS_BYTES;
+        let mut inline_bytes = 0;
         for result in results {
             let digest_now = || match result {
                 Ok(payload) => author.digest(host, payload),
@@ -133,10 +137,14 @@ impl Worker<'_> {
             match result {
                 _ if step.finished => {}
                 Ok(payload) => {
-                    let limit_bytes = room_bytes.clamp(ALWAYS_INLINE_BYTES, INLINE_LIMIT_BYTES);
+                    let limit_bytes = match inline_bytes {
+                        ..INLINE_RESULTS_BYTES => INLINE_LIMIT_BYTES,
+                        INLINE_RESULTS_BYTES..INLINE_SMALL_RESULTS_BYTES => SMALL_RESULT_BYTES,
+                        _ => TINY_RESULT_BYTES,
+                    };
                     let digest = || digest.unwrap_or_else(digest_now);
                     let value = author.stage_within(limit_bytes, host, payload, digest, &mut blobs)?;
-                    room_bytes = room_bytes.saturating_sub(value.inline_bytes());
+                    inline_bytes += value.inline_bytes();
                     values.push(value);
                 }
                 Err(failure) => values.push(failure.clone().into()),
