@@ -16,5 +16,10 @@ The program of three million refs was run by hand, and is not a test.
 **Cost.** A wait for only some of such a list may notice them late, by half a second for each part. In a task, a timeout
 on such a list may be overrun while its parts keep finishing.
 
-**Left.** These are still one turn: storing one value with millions of refs in it (about a second for three million), and a call with
-that many arguments.
+**The turns that were left.** A call with 2.5 million arguments took one turn of 4 s, and still stopped node after node. No list of bounds would be
+complete, so the false verdict is gone instead. A thread watches the loop. While one turn has lasted over half a second and is still using the CPU,
+it tells the voters, and the leader takes that as an answer (`runtime/src/net/vouching.rs`). The test is `cluster/long_turn_stops_node_after_node.py`.
+That costs a thread which wakes five times a second, and a new `Hello`. A loop that spins for ever is now found after 20 s, and not after two.
+
+**Still open.** All else on that node waits for such a turn, and one of over `--longest-timeout-s` is still taken for a death. That takes some ten million
+arguments, and too much memory for a test.

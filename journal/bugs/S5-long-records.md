@@ -18,5 +18,6 @@ store now asserts that messages are short.
 
 **Cost.** Results beyond 32 MB take a file each (not measured). The meaning of entries has changed.
 
-**Left.** A request is still one frame of at most 512 MB, and its node takes it in one turn. So one task cannot return
-several hundred megabytes in results of under 8 kB each, and many tens of thousands of larger ones hold its node up.
+**Results of under 8 kB** were inline however many there were, so 68,000 of them made a frame of over 512 MB, and killed every worker. Beyond 384 MB they
+are now blobs too (`cluster/very_many_results_crash_workers.py`). Such a task takes tens of seconds to save. Its node takes the request in one turn, and
+is [no longer declared dead for that](S14-very-many-refs.md).
