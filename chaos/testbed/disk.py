@@ -82,7 +82,10 @@ class Disk:
             for path in rng.sample(files, min(len(files), rng.randint(1, 8))):
                 data = bytearray(path.read_bytes())
                 offset = rng.randrange(max(1, len(_written(path))))
-                data[offset] ^= 1 << rng.randrange(8)
+                bit = 1 << rng.randrange(8)
+                # A log's frame can repair one word, but not two.
+                for place in range(offset, len(data), 4)[: 1 + offset % 2]:
+                    data[place] ^= bit
                 path.write_bytes(data)
                 done.append(f"{path.relative_to(self.folder)} at {offset}")
         return done

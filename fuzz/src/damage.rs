@@ -165,6 +165,7 @@ impl Life {
         let mut may_be_short = false;
         match how {
             0..8 => file[at] ^= 1 << how,
+            8..16 => file.iter_mut().skip(at).step_by(4).take(2).for_each(|byte| *byte ^= 1 << (how - 8)),
             _ => {
                 file.truncate(at);
                 may_be_short = place % count == count - 1;

@@ -23,4 +23,12 @@ changed. A shard that is damaged beyond repair now waits for an operator.
 **A first attempt** asked only the nodes in `last_proven`. Nodes that start one by one shorten that list, and the store's test stalled
 on a piece that only the first had.
 
-**Left.** Damage to the very last frames of a log looks like a torn write, and damage takes a whole frame, not one record.
+**One record, bad on every disk.** Damage takes a whole frame, and the copies have much the same records in each. So a bad byte at the same place in three
+logs, or in three results of one task, still stopped the shard. A frame now ends with two sums, which undo damage to any one word of it
+(`disk/repair.rs`), and the log is then written again. That also mends a lone copy. It costs 17 bytes in each frame, and one more pass over it when it is
+written and at a start (not measured). The tests are `cluster/bad_bytes_in_one_record.py` and the one in `repair.rs`. The older tests, the simulator and the
+chaos run now also spoil two words, so that they still need the other copies.
+
+**Still open.** If more than a word of one record is bad on every disk, its shard waits for a backup or for `upwell declare-lost`, though each byte may be sound
+somewhere (`cluster/bad_stretches_in_one_record.py`). Nodes would have to exchange and compare unsound bytes, which was not tried. Such damage to the very
+last frames of a log looks like a torn write.

@@ -1,5 +1,5 @@
 # Bug S2: fixed.
-"""Over time one byte goes bad on each of three disks, each in a different value, so every value still has two good
+"""Over time a few bytes go bad on each of three disks, each in a different value, so every value still has two good
 copies. Nothing notices until a power cut. Then every shard is lost for good. Right: all the values are read."""
 
 from pathlib import Path
@@ -12,7 +12,7 @@ def spoil(machine, value):
         if path.is_file() and (offset := path.read_bytes().find(value)) >= 0:
             with open(path, "r+b") as file:
                 file.seek(offset + 100)
-                file.write(b"?")
+                file.write(b"?" * 16)  # more than a frame can repair by itself
 
 
 def main():

@@ -8,6 +8,8 @@ use upwell_protocol::{BlobId, DiskImage, DiskOp, Files, Time, Volume};
 use crate::rng::Rng;
 
 const MAX_TRAILING_ZEROS: usize = 600;
+/// More than a frame can repair by itself.
+const SPOILT_BYTES: usize = 16;
 
 /// What happens to a disk while its node is down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +20,7 @@ pub enum Damage {
     /// The same, for a founder that is then started as it first was, with no contacts.
     First,
     FlippedBits,
-    /// One byte goes bad, this far into the log.
+    /// A few bytes go bad, this far into the log.
     InLog {
         percent: usize,
     },
@@ -172,7 +174,9 @@ impl Disk {
         for contents in files.filter(|contents| !contents.is_empty()) {
             if rng.percent(50) {
                 let at = rng.below(contents.len());
-                contents[at] ^= 1 << rng.below(8);
+                // A log's frame can repair one word, but not two.
+                let (bit, words) = (1 << rng.below(8), 1 + at % 2);
+                contents.iter_mut().skip(at).step_by(4).take(words).for_each(|byte| *byte ^= bit);
             }
         }
         self.rotten.extend(self.blobs.keys().filter(|_| rng.percent(30)));
@@ -181,7 +185,7 @@ impl Disk {
     pub fn spoil_log(&mut self, percent: usize) {
         let files = &mut self.drives[Volume::Log as usize].lasting;
         let at = files.values().map(Vec::len).sum::<usize>() * percent / 100;
-        files.values_mut().flatten().nth(at).into_iter().for_each(|byte| *byte = !*byte);
+        files.values_mut().flatten().skip(at).take(SPOILT_BYTES).for_each(|byte| *byte = !*byte);
     }
 
     pub fn settle(&mut self) {

@@ -16,11 +16,11 @@ use bytes::{Buf, BufMut};
 use upwell_protocol::codec::FORMAT_VERSION;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Address;
+use super::{Address, repair};
 
 const MAGIC: [u8; 4] = *b"UPWL";
 pub const HEADER_BYTES: usize = 33;
-const CHECKSUM: std::ops::Range<usize> = 4..12;
+pub const CHECKSUM: std::ops::Range<usize> = 4..12;
 
 #[derive(Clone, Copy)]
 pub struct Header {
@@ -37,19 +37,29 @@ pub struct Frame<'a> {
     pub payload: &'a [u8],
 }
 
-/// Fills in the header, for which `frame` has room at its start.
+/// Fills in the header and the sums, for which `frame` has room at its start and its end.
 pub fn finish(frame: &mut [u8], at: Address, header: Header) {
     let payload_bytes = u32::try_from(frame.len() - HEADER_BYTES).expect("a frame is far smaller than 4 GB");
-    let mut fields = &mut frame[..HEADER_BYTES];
-    fields.put_slice(&MAGIC);
-    fields.put_u64_le(0);
+    let mut fields = &mut frame[CHECKSUM.end..HEADER_BYTES];
     fields.put_u32_le(payload_bytes);
     fields.put_u32_le(FORMAT_VERSION);
     fields.put_u32_le(header.life);
     fields.put_u64_le(header.synced.to_bits());
     fields.put_u8(header.ends_segment.into());
+    seal(frame, at);
+}
+
+/// Fills in all that follows from the rest.
+pub fn seal(frame: &mut [u8], at: Address) {
+    frame[..CHECKSUM.start].copy_from_slice(&MAGIC);
+    repair::write_sums(frame);
     let checksum = xxh3_64_with_seed(&frame[CHECKSUM.end..], at.to_bits());
     frame[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// How long the frame at the start of `bytes` says that it is.
+pub fn claimed_bytes(bytes: &[u8]) -> Option<usize> {
+    Some(HEADER_BYTES + bytes.get(CHECKSUM.end..)?.try_get_u32_le().ok()? as usize)
 }
 
 /// The frame at the start of `bytes`, if there is a sound one.

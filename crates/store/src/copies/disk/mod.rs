@@ -7,6 +7,7 @@
 
 mod frame;
 mod recovery;
+mod repair;
 mod scribe;
 mod wal;
 
@@ -58,8 +59,10 @@ pub enum Piece {
         shard: ShardId,
         rewrite: Address,
     },
-    /// Ends every frame: how far each copy reaches with it. So what damage has cost each is known from any later frame.
+    /// In every frame: how far each copy reaches with it. So what damage has cost each is known from any later frame.
     Tips(Vec<(ShardId, Position)>),
+    /// Ends every frame: see `repair.rs`.
+    Sums(repair::Sums),
 }
 
 /// The version of the format in which this file was begun, if it is a segment that begins with a sound frame.

@@ -123,6 +123,7 @@ fn sort(
             Piece::Chunk { shard, rewrite, chunk } => shards.entry(shard).or_default().chunks.push((rewrite, chunk)),
             Piece::Anchor { shard, rewrite } => shards.entry(shard).or_default().anchor(rewrite),
             Piece::Tips(latest) => *tips = Some(latest),
+            Piece::Sums(_) => {}
         }
     }
     Some(())

@@ -7,7 +7,7 @@ use upwell_protocol::replication::Position;
 use upwell_protocol::{DiskOp, DiskSpace, Durability, Duration, Files, Need, ShardId, Time, codec, earliest};
 
 use super::frame::{self, HEADER_BYTES, Header};
-use super::{Address, Piece, Recovered, recovery, segment_name, segments};
+use super::{Address, Piece, Recovered, recovery, repair, segment_name, segments};
 use crate::copies::limits::{BACKGROUND_SYNC_DELAY, SEAL_DELAY};
 use crate::copies::{Event, Limits};
 
@@ -49,7 +49,12 @@ pub struct Wal {
 impl Wal {
     /// Also returns what the files hold. They must have been synced.
     pub fn open(files: Files, limits: Limits) -> (Self, Recovered) {
-        let segments = segments(files);
+        let (mut segments, mut was_repaired) = (segments(files), false);
+        for (segment, bytes) in &mut segments {
+            if let Some(repaired) = repair::repair(*segment, bytes) {
+                (*bytes, was_repaired) = (repaired, true);
+            }
+        }
         let (recovered, tips) = recovery::recover(&segments);
         let life = segments.keys().next_back().map_or(1, |last| last + 1);
         let start = Address::start_of(life);
@@ -63,7 +68,7 @@ impl Wal {
             open: vec![0; HEADER_BYTES],
             closed: Vec::new(),
             tips,
-            sound_from: Address::default(),
+            sound_from: if was_repaired { start } else { Address::default() },
             space: None,
             sync_at: None,
             is_hurried: false,
@@ -159,6 +164,7 @@ impl Wal {
     fn close_frame(&mut self, must_end_segment: bool) {
         let empty = self.open.len() == HEADER_BYTES;
         codec::encode_into(&Piece::Tips(self.tips.iter().map(|(shard, tip)| (*shard, *tip)).collect()), &mut self.open);
+        codec::encode_into(&Piece::Sums(Default::default()), &mut self.open);
         let Address { segment, offset } = self.end;
         let size = offset as usize + self.open.len();
         let ends_segment = must_end_segment || size >= self.limits.segment_bytes;

@@ -52,7 +52,7 @@ impl Run {
                 match world.dice.below(3) {
                     0 => *disk = Disk::default(),
                     1 => *disk = self.old_disks[at].clone(),
-                    _ => disk.flip_a_bit(&mut world.dice),
+                    _ => disk.flip_bits(&mut world.dice),
                 }
                 world.restart(at);
             }

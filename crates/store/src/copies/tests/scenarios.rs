@@ -275,7 +275,7 @@ fn the_only_copy_is_never_taken_for_a_shorter_log_wherever_a_bit_flips() {
         let mut world = World::new(seed, 1, 1, 1, Durability::Disk);
         write_and_settle(&mut world, seed as usize % 60);
         world.lose_power(0);
-        world.machines[0].disk.flip_a_bit(&mut world.dice);
+        world.machines[0].disk.flip_bits(&mut world.dice);
         let files = world.machines[0].disk.segments_in_use();
         world.restart(0);
         world.run_for(1_000);
@@ -365,7 +365,7 @@ fn damage_on_every_disk_loses_nothing_of_which_any_has_a_sound_copy() {
         let before = saved(&world);
         (0..3).for_each(|at| world.lose_power(at));
         for at in 0..3 {
-            world.machines[at].disk.flip_a_bit(&mut world.dice);
+            world.machines[at].disk.flip_bits(&mut world.dice);
         }
         mendings += u32::from(world.machines.iter().all(|it| !read_logs(it.disk.image()).contains_key(&SHARD)));
         (0..3).for_each(|at| world.restart(at));
@@ -381,7 +381,7 @@ fn damage_that_is_found_in_time_is_written_over_from_memory() {
     for seed in 0..50 {
         let mut world = World::new(seed, 1, 1, 1, Durability::Disk);
         write_and_settle(&mut world, 30);
-        world.machines[0].disk.flip_a_bit(&mut world.dice);
+        world.machines[0].disk.flip_bits(&mut world.dice);
         if has_damage(world.machines[0].disk.image()) {
             findings += 1;
             world.machines[0].copies.as_mut().unwrap().handle_log_damaged(world.now);
