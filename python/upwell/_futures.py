@@ -131,12 +131,13 @@ class _Resolver:
                 settle(payload)
 
 
-def _settle(future: Future[T], convert: Callable[[Incoming], T], _ref: object, payload: Any) -> None:
-    """The ref is here so that it stays held."""
+def _settle(future: Future[T], convert: Callable[[Incoming], T], ref: ObjectRef[Any], payload: Any) -> None:
     try:
         try:
             if isinstance(payload, BaseException):
                 raise TaskCancelledError() if isinstance(payload, KeyboardInterrupt) else payload
+            if type(payload) is tuple and payload[3]:
+                ref._note_contents(payload[3])
             value = convert(payload)
         except BaseException as error:
             # An asyncio future refuses to carry a StopIteration, and would never be done.

@@ -135,6 +135,9 @@ class ObjectRef(Generic[_T_co]):
     def __reduce__(self) -> tuple[Any, ...]:
         """`(ObjectRef._from_any_hex, (self.hex(),))`, for users' own pickles. Ours use `adopt`."""
 
+    def _note_contents(self, refs: list[ObjectRef[Any]]) -> None:
+        """Its value has been read, and had these inside."""
+
     def _mark_scarce(self) -> None:
         """Has the node told when this worker drops its last ref to the actor, so that no history keeps that alive."""
 

@@ -120,9 +120,16 @@ impl Session {
         let digest = self.author.digest(host, args);
         let is_set_aside = self.pace(host, if is_large { ARGS_ELSEWHERE.len() } else { args.size_bytes() })?;
         let purpose = is_large.then_some(Purpose::Argument).or(is_set_aside.then_some(Purpose::Backlog));
-        let elsewhere = purpose.map(|purpose| self.put_as(host, purpose, args, digest)).transpose()?;
+        // Handles stay with the spec, where a history can let go of them.
+        let put = |purpose| {
+            let refs = args.refs.iter().copied().filter(|id| !id.is_actor()).collect();
+            self.put_as(host, purpose, &Outgoing { refs, ..args.clone() }, digest)
+        };
+        let elsewhere = purpose.map(put).transpose()?;
         let (args, refs) = match elsewhere {
-            Some(_) => (Bytes::from(ARGS_ELSEWHERE), Vec::new()),
+            Some(_) => {
+                (Bytes::from(ARGS_ELSEWHERE), args.distinct_refs().into_iter().filter(|id| id.is_actor()).collect())
+            }
             None => (args.to_bytes(), args.distinct_refs()),
         };
         let digest = recipe.digest(digest, needs);
@@ -155,7 +162,9 @@ impl Session {
     }
 
     pub fn put(&self, host: &impl Host, payload: &Outgoing) -> Result<Ref, Error> {
-        self.put_as(host, Purpose::Shown, payload, self.author.digest(host, payload))
+        let object = self.put_as(host, Purpose::Shown, payload, self.author.digest(host, payload))?;
+        object.note_contents(payload.refs.iter().copied());
+        Ok(object)
     }
 
     /// Puts on the lease, and does not wait, since whatever uses the code comes later in the log.
@@ -231,12 +240,22 @@ impl Session {
         timeout: Option<Duration>,
     ) -> Result<Option<Vec<Outcome>>, Error> {
         let deliveries = self.fetch(host, objects, timeout)?;
-        deliveries.map(|all| all.into_iter().map(|delivery| self.open(delivery)).collect()).transpose()
+        let open_all = |all: Vec<Delivery>| match all.len() == objects.len() {
+            true => objects.iter().zip(all).map(|(object, delivery)| self.open_value(*object, delivery)).collect(),
+            false => all.into_iter().map(|delivery| self.open(delivery)).collect(),
+        };
+        deliveries.map(open_all).transpose()
     }
 
     /// As [`Session::get`], for the commonest case.
     pub fn get_one(&self, host: &impl Host, object: ObjectId) -> Result<Outcome, Error> {
-        self.open(self.fetch_one(host, object)?)
+        self.open_value(object, self.fetch_one(host, object)?)
+    }
+
+    fn open_value(&self, object: ObjectId, delivery: Delivery) -> Result<Outcome, Error> {
+        let outcome = self.open(delivery)?;
+        self.lease.note_contents(object, outcome.iter().flat_map(|value| &value.refs).map(Ref::id));
+        Ok(outcome)
     }
 
     fn fetch(

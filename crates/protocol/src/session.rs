@@ -176,6 +176,7 @@ pub enum Op {
     /// So those in its finished calls need not keep it alive.
     Disown,
     /// This worker has dropped its last handle to each of these actors, so what it has run need not keep them alive.
+    /// The other objects are values that it has seen those handles in, and has no ref to either.
     LetGo(Vec<ObjectId>),
     /// Answers [`Reply::Restore`].
     Restored,

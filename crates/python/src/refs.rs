@@ -70,6 +70,10 @@ impl ObjectRef {
         self.0.mark_scarce();
     }
 
+    fn _note_contents(&self, refs: Vec<PyRef<ObjectRef>>) {
+        self.0.note_contents(refs.iter().map(|it| it.0.id()));
+    }
+
     fn is_nil(&self) -> bool {
         false
     }

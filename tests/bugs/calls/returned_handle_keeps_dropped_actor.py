@@ -1,14 +1,20 @@
-# Bug C12: open.
-"""A task has another make an actor, uses it, drops it, and does so again. No fault. Its history holds the result that
-the handle came in, so the first actor keeps the only GPU, and the second waits for ever. Each should run in turn."""
+# Bug C12: fixed.
+"""A job uses one actor after another, and each needs the only GPU. Its history holds the last, in a value or for a
+thread, so the next waits for ever. Each should run in turn, and again after a crash. One that a ref still leads to
+should live."""
 
 from _tools import *
+
+import threading
 
 
 @ray.remote(num_cpus=0, resources={"card": 1})
 class Model:
-    def predict(self):
-        return 1
+    count = 0
+
+    def add(self):
+        self.count += 1
+        return self.count
 
 
 @ray.remote
@@ -17,13 +23,66 @@ def load():
 
 
 @ray.remote
-def sweep():
-    return [ray.get((Model.remote() if CONTROL else ray.get(load.remote())).predict.remote()) for _ in range(2)]
+def use(model, _batch=None):
+    return ray.get(model.add.remote())
+
+
+def returned():
+    return ray.get(ray.get(load.remote()).add.remote())
+
+
+def put():
+    return ray.get(use.remote(ray.put(Model.remote())))
+
+
+def beside_an_array():
+    return ray.get(use.remote(Model.remote(), np.zeros(100_000)))
+
+
+def kept():
+    """Only a value that another value holds leads to it."""
+    box = ray.put([ref := load.remote()])
+    ray.get(ray.get(ref).add.remote())
+    del ref
+    time.sleep(1)
+    return ray.get(ray.get(ray.get(box)[0]).add.remote())
+
+
+@ray.remote
+def sweep(mark):
+    counts = [way() for way in (returned, put, beside_an_array)]
+    with ray.unrecorded():
+        if not CONTROL and not os.path.exists(mark):
+            Path(mark).touch()
+            os._exit(1)
+    return [*counts, returned(), kept()]
+
+
+@ray.remote
+class Supervisor:
+    def __init__(self):
+        self.counts = []
+        threading.Thread(target=self.sweep).start()
+
+    def sweep(self):
+        for _ in range(2):
+            self.counts.append(ray.get(Model.remote().add.remote()))
+
+    async def ask(self):
+        return await (await load.remote()).add.remote()
+
+    def report(self):
+        return self.counts
 
 
 def main():
-    ray.init(num_cpus=2, resources={"card": 1})
-    return differs(answer(sweep.remote(), 15), [1, 1])
+    ray.init(address=(address := up(3, 2)))
+    join(address, "--cpus", "1", "--resources", '{"card": 1}')
+    got = [answer(sweep.remote(os.path.join(DIR, "crashed")), 40)]
+    supervisor = Supervisor.remote()
+    until(lambda: len(get(supervisor.report.remote())) == 2, 20)
+    got += [get(supervisor.report.remote()), [answer(supervisor.ask.remote()) for _ in range(2)]]
+    return differs(got, [[1, 1, 1, 1, 2], [1, 1], [1, 1]])
 
 
 run(main)

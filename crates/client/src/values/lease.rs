@@ -1,19 +1,19 @@
 //! Counts a process's refs, so that its lease holds each object once and lets go with the last of them.
 
-use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fmt, mem, sync::Arc};
 
 use parking_lot::Mutex;
 use upwell_protocol::{Map, ObjectId, Set};
 
+use super::abandoned::Abandoned;
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
 use crate::threads::fork::Birthplace;
 
-/// The node searches a whole history at such news, so that is gathered for this long.
-const ABANDON_DELAY: Duration = Duration::from_millis(20);
+/// Only the latest are remembered. A history that has more is soon cut by a checkpoint.
+const MAX_CARRIERS: usize = 256;
 
 /// Nothing else is locked or dropped while its lock is held, so a ref may be dropped anywhere.
 pub struct Lease {
@@ -33,8 +33,7 @@ struct Holds {
     has_inherited: bool,
     /// Those that have refs, and that only a step holds.
     borrowed: Set<ObjectId>,
-    /// The scarce actors whose last refs have gone, and when the first did.
-    abandoned: Option<(Instant, BTreeSet<ObjectId>)>,
+    abandoned: Abandoned,
 }
 
 #[derive(Default)]
@@ -46,6 +45,8 @@ struct Count {
     is_scarce: bool,
     /// It was inherited, and nobody has looked since whether its refs are only in garbage.
     is_unswept: bool,
+    /// It is an actor, and these values have a handle to it.
+    carriers: Vec<ObjectId>,
 }
 
 /// An object's ID, and a share in the lease's hold on it, unless a step holds it instead.
@@ -139,14 +140,31 @@ impl Lease {
         counts.values_mut().map(|count| usize::from(mem::take(&mut count.is_unswept)) * count.refs).sum::<usize>() > 0
     }
 
-    /// The scarce actors that this process has no ref to any more.
+    /// A value with these refs inside has been read or put.
+    pub fn note_contents(&self, value: ObjectId, refs: impl Iterator<Item = ObjectId>) {
+        for actor in refs.filter(|id| id.is_actor() && self.birthplace.is_here()) {
+            self.holds.lock().counts.entry(actor).and_modify(|Count { carriers, .. }| {
+                if !carriers.contains(&value) {
+                    carriers.drain(..carriers.len().saturating_sub(MAX_CARRIERS - 1));
+                    carriers.push(value);
+                }
+            });
+        }
+    }
+
+    /// What to name in an [`upwell_protocol::session::Op::LetGo`] now.
     pub fn take_abandoned(&self) -> Vec<ObjectId> {
         let Holds { counts, abandoned, .. } = &mut *self.holds.lock();
-        let due = abandoned.take_if(|(since, _)| since.elapsed() >= ABANDON_DELAY);
-        if abandoned.is_some() {
-            self.alarm.ring_within(ABANDON_DELAY);
+        if abandoned.deadline().is_none() {
+            return Vec::new();
         }
-        due.into_iter().flat_map(|(_, ids)| ids).filter(|id| counts.get(id).is_none_or(|it| it.refs == 0)).collect()
+        let due = abandoned.take_due(Instant::now(), |id| counts.get(id).is_some_and(|count| count.refs > 0));
+        self.ring_for(abandoned);
+        due
+    }
+
+    fn ring_for(&self, abandoned: &Abandoned) {
+        abandoned.deadline().inspect(|at| self.alarm.ring_within(at.saturating_duration_since(Instant::now())));
     }
 
     /// All that the node believes it to hold.
@@ -177,6 +195,11 @@ impl Ref {
         }
     }
 
+    /// See [`Lease::note_contents`].
+    pub fn note_contents(&self, refs: impl Iterator<Item = ObjectId>) {
+        self.lease.note_contents(self.id, refs);
+    }
+
     pub(crate) fn is_of(&self, lease: &Arc<Lease>) -> bool {
         Arc::ptr_eq(&self.lease, lease)
     }
@@ -200,8 +223,8 @@ impl Drop for Ref {
         let count = holds.counts.get_mut(&self.id).expect("a count above zero is never removed");
         count.refs -= 1;
         if count.refs == 0 && count.is_scarce {
-            holds.abandoned.get_or_insert_with(|| (Instant::now(), BTreeSet::new())).1.insert(self.id);
-            self.lease.alarm.ring_within(ABANDON_DELAY);
+            holds.abandoned.add(Instant::now(), self.id, mem::take(&mut count.carriers));
+            self.lease.ring_for(&holds.abandoned);
         }
         if count.refs == 0 && !count.is_held {
             holds.counts.remove(&self.id);

@@ -1,5 +1,6 @@
 //! What a program hands to a session and gets back: payloads, their digests, refs, and recipes for submissions.
 
+mod abandoned;
 pub mod digest;
 pub mod lease;
 pub mod payload;

@@ -52,7 +52,7 @@ impl Job {
         self.annex.as_ref()?.fallback.as_deref()
     }
 
-    fn states(&self) -> impl Iterator<Item = &Value> {
+    pub(super) fn states(&self) -> impl Iterator<Item = &Value> {
         let savepoint = self.savepoint().map(|(_, savepoint)| &savepoint.state);
         self.actor.iter().flat_map(|actor| &actor.checkpoint).chain(savepoint)
     }

@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::{Branch, CallSite};
-use upwell_protocol::{ActorId, Demand, Digest, Failure, GroupSpec, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
+use upwell_protocol::{
+    ActorId, Demand, Digest, Failure, GroupSpec, Kind, Lsn, ObjectId, Set, ShardId, Spec, TaskId, Value,
+};
 
+use super::abandonment::Reach;
 use super::actor::{Actor, Call};
 use super::annex::Annex;
 use super::background::{Background, Extent};
@@ -353,31 +356,30 @@ impl Job {
         freed
     }
 
-    /// Whether [`Job::let_go`] would free anything.
-    pub fn holds_any_of(&self, before: u64, running: &[u64], actors: &[ObjectId]) -> bool {
-        let has_any = |ids: &[ObjectId]| ids.iter().any(|id| actors.contains(id));
-        let mut over = (self.cut..before).rev().filter_map(|index| self.step(index));
-        let checkpoint = self.actor.iter().flat_map(|actor| &actor.checkpoint);
-        let savepoints = self.annex.iter().flat_map(|annex| annex.savepoints.values()).map(|it| &it.state);
-        checkpoint.chain(savepoints).any(|state| has_any(&state.refs))
-            || running.iter().filter_map(|index| self.step(*index)).any(|step| has_any(&step.held))
-            || over.any(|step| has_any(&step.held) || has_any(&step.spec.refs))
+    /// The lists of holds that only a replay of what is within reach could need. An open step's arguments are not among
+    /// them, since its worker may have yet to open those.
+    pub(super) fn spent_holds(&self, reach: Reach) -> impl Iterator<Item = &[ObjectId]> {
+        let over = (self.cut..reach.before).rev().filter_map(|index| self.step(index));
+        let over = over.filter(|step| step.progress != Progress::Open).flat_map(|step| [&step.held, &step.spec.refs]);
+        let running = reach.running.iter().filter_map(|index| self.step(*index)).map(|step| &step.held);
+        self.states().map(|state| &state.refs).chain(running).chain(over).map(Vec::as_slice)
     }
 
-    /// A replay needs the replies of these actors, which stay held, and not the actors. A running step keeps those of its
-    /// arguments, which its worker may have yet to open. Returns the holds that are no longer needed.
-    pub(super) fn let_go(&mut self, before: u64, running: &[u64], actors: &[ObjectId]) -> Vec<ObjectId> {
+    /// Takes these actors out of the [`Job::spent_holds`]. Returns the holds that are no longer needed.
+    pub(super) fn let_go(&mut self, reach: Reach, actors: &Set<ObjectId>) -> Vec<ObjectId> {
         let checkpoint = self.actor.iter_mut().flat_map(|actor| &mut actor.checkpoint);
         let savepoints = self.annex.iter_mut().flat_map(|annex| annex.savepoints.values_mut()).map(|it| &mut it.state);
         let states = checkpoint.chain(savepoints);
         let mut freed: Vec<_> = states.flat_map(|state| state.refs.extract_if(.., |id| actors.contains(id))).collect();
-        for (index, step) in (self.cut..).zip(&mut self.steps) {
-            if index < before || running.contains(&index) {
-                freed.extend(step.held.extract_if(.., |id| actors.contains(id)));
-            }
-            if index < before && step.spec.refs.iter().any(|id| actors.contains(id)) {
+        let steps = (self.cut..reach.before).zip(&mut self.steps).map(|(_, step)| step);
+        for step in steps.filter(|step| step.progress != Progress::Open) {
+            freed.extend(step.held.extract_if(.., |id| actors.contains(id)));
+            if step.spec.refs.iter().any(|id| actors.contains(id)) {
                 freed.extend(Arc::make_mut(&mut step.spec).refs.extract_if(.., |id| actors.contains(id)));
             }
+        }
+        for &index in reach.running {
+            freed.extend(self.step_mut(index).held.extract_if(.., |id| actors.contains(id)));
         }
         freed
     }

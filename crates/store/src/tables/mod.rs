@@ -7,6 +7,7 @@
 //! Begin with `record`, which lists all that a log or a letter can say. `transitions` passes each record, and `delivery`
 //! each letter, to the module that it concerns.
 
+mod abandonment;
 mod absences;
 mod actor;
 mod annex;
@@ -45,6 +46,7 @@ use std::hash::Hash;
 
 use std::collections::BTreeMap;
 
+pub use abandonment::Reach;
 pub use absences::Absences;
 pub use actor::Actor;
 pub use annex::Annex;

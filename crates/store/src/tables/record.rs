@@ -138,7 +138,8 @@ pub enum Record {
     },
     /// A dismissed actor's worker has all of its state, and is to run its hooks.
     Farewell(ActorId),
-    /// The job's process has no handle to these actors left, so the steps `before` that one and those `running` let go.
+    /// The job's process has no handle to these actors left, so the steps that have ended `before` that one, and those
+    /// `running`, let go. Values may be listed too: see [`super::abandonment`].
     LetGo {
         job: TaskId,
         before: u64,

@@ -448,13 +448,19 @@ impl Host {
         }
     }
 
-    /// Its worker has dropped these actors. Returns the first step that it has yet to finish, or nothing if it is loading
-    /// a checkpoint: one that fails to load drops every handle, and the next worker needs them.
-    pub fn let_go(&mut self, actors: &[ObjectId]) -> Option<u64> {
+    /// Its worker has dropped these actors. Returns the first step that it has yet to be sent or to replay, or nothing if
+    /// it is loading a checkpoint: one that fails to load drops every handle, and the next worker needs them.
+    pub fn let_go(&mut self, job: &Job, dropped: &[ObjectId]) -> Option<u64> {
         if let Checkpoint::Copying { state, .. } = &mut self.checkpoint {
-            state.refs.retain(|id| !actors.contains(id));
+            state.refs.retain(|id| !id.is_actor() || !dropped.contains(id));
         }
-        self.in_flight.front().map(|step| step.index).or(self.next).filter(|_| !self.is_restoring)
+        let replayed = self.in_flight.iter().map(|step| step.index).filter(|index| !job.is_open(*index)).min();
+        replayed.or(self.next).filter(|_| !self.is_restoring)
+    }
+
+    /// Whether its background has caught up, and no checkpoint has counted its holds.
+    pub fn may_background_let_go(&self) -> bool {
+        !self.is_copying_checkpoint() && self.background_replayed.as_ref().is_none_or(Matcher::is_done)
     }
 
     pub fn is_copying_checkpoint(&self) -> bool {

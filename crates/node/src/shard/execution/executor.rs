@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
 use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, Set, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTimes};
-use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Record, StepId};
+use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Reach, Record, StepId};
 
 use super::actor::Host;
 use super::attempt::Attempt;
@@ -139,13 +139,15 @@ impl Executor {
         steps.sort_unstable();
         let host = self.actor_on(worker).and_then(|actor| self.hosts.get_mut(&actor));
         let Some(job) = host.as_ref().map(|host| host.job).or(steps.first().map(|step| step.job)) else { return };
-        if self.drafts.is_under_way(worker) {
-            return; // It has counted the step's holds.
-        }
-        actors.retain(|id| id.is_actor() && id.task != job);
-        let Some(before) = host.map_or(Some(0), |host| host.let_go(&actors)) else { return };
-        let running: Vec<_> = steps.iter().filter(|step| step.job == job).map(|step| step.index).collect();
-        if ledger.tables().job(job).is_some_and(|job| job.holds_any_of(before, &running, &actors)) {
+        // A draft has counted the step's holds. The worker will speak again.
+        let Some(state) = ledger.tables().job(job).filter(|_| !self.drafts.is_under_way(worker)) else { return };
+        actors.retain(|id| *id != job.actor().object());
+        let background = host.as_ref().filter(|host| state.background().is_some() && host.may_background_let_go());
+        steps.extend(background.map(|_| StepId::background(job)));
+        let Some(before) = host.map_or(Some(0), |host| host.let_go(state, &actors)) else { return };
+        let running: Vec<_> =
+            steps.iter().filter(|step| step.job == job && state.is_open(step.index)).map(|step| step.index).collect();
+        if ledger.tables().would_let_go(job, Reach { before, running: &running }, &actors) {
             ledger.commit(cx, Record::LetGo { job, before, running, actors });
         }
     }
