@@ -71,7 +71,9 @@ impl Desk<'_> {
         let Request { number, within, confirm, op } = request;
         let (id, tables) = (ReadId { session, number }, self.ledger.tables());
         let followed = matches!(op, Op::Submit { .. }).then(|| self.executor.followed.remove(&session)).flatten();
-        let lease = By::Lease { caller, number, driver, job: self.executor.actor_on(session).or(followed) };
+        // A thread that C has started follows nothing, and takes its place in the task that its process is running.
+        let job = self.executor.actor_on(session).or_else(|| self.executor.waiter(session, followed));
+        let lease = By::Lease { caller, number, driver, job };
         let step = self.executor.attempt(session, within).map(|attempt| attempt.step);
         let step = step.and_then(|step| Some((step, Sight::of_step(tables, step)?)));
         // The job has just ended, say for what its replay did. Made on the lease, these could be made a second time.
