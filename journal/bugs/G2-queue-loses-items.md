@@ -15,7 +15,10 @@ gives the item back.
 gave a timeout differed. The queue's actor now keeps the deadline, and records its clock:
 `tests/bugs/extras/queue_timeout_differs_in_a_rerun.py`.
 
+A thousand waiting readers also filled the actor, so that no `put` got in. It now has no limit on its calls:
+`tests/bugs/extras/queue_is_filled_by_its_readers.py`.
+
 **Cost.** A `get` that has to wait is three calls, and an item wakes every waiting reader, who are not served in order. Not
 measured.
 
-**What is left.** A driver that is killed while the reply to its take is on the way loses that item, as it would a moment later.
+Still open: a driver that is killed while the reply to its take is on the way loses that item, as it would a moment later.

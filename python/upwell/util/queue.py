@@ -18,6 +18,8 @@ from upwell._recording import replayed, site_of
 from upwell.actor import kill
 
 _CLOCK = site_of("queue")
+_MAX_CALLS = 1 << 30
+"""With any real limit, calls that wait could keep out the one that they wait for."""
 
 
 class Empty(queue.Empty):
@@ -37,7 +39,7 @@ class Queue:
 
     def __init__(self, maxsize: int = 0, actor_options: dict[str, Any] | None = None) -> None:
         self.maxsize = maxsize
-        self.actor: Any = remote(_QueueActor).options(**(actor_options or {})).remote(maxsize)
+        self.actor: Any = remote(max_concurrency=_MAX_CALLS)(_QueueActor).options(**actor_options or {}).remote(maxsize)
 
     def qsize(self) -> int:
         return int(get(self.actor.qsize.remote()))
@@ -128,7 +130,7 @@ def _patience(block: bool, timeout: float | None) -> float | None:
 
 
 async def _or_cancel(waiting: Any) -> Any:
-    """Waits that were given up would in the end fill all of the actor's concurrency."""
+    """Waits that were given up would otherwise pile up in the actor."""
     try:
         return await waiting
     except asyncio.CancelledError:
