@@ -4,7 +4,8 @@
 
 **Cause.** The pool's actor was restored by running its initialiser, live.
 
-**Fix.** It has no pickle, and comes back from an image or by a replay, as any such actor does.
+**Fix.** It has no pickle, and comes back from an image or by a replay, as any such actor does. One without an initialiser keeps its
+pickle: a private node has no images, so it would keep every chunk, and warn of that.
 
 **Tests.** `pool_initializer_waits_for_ever.py`.
 

@@ -5,8 +5,8 @@
 **Cause.** Each pickle had its own copy of the script's globals.
 
 **Fix.** In a pool that has an initialiser, each process has one dict of globals for each such module. A later pickle adds the
-names that it lacks, and replaces only the module's own functions.
+names that it lacks, and replaces only the module's own functions. A class is filled in once: at first each chunk set its attributes back.
 
 **Tests.** `tests/bugs/extras/pool_initializer_is_not_seen.py`.
 
-**Cost.** Such a pool pickles each chunk once more, in the process. Not measured.
+**Cost.** Such a pool does not see what the driver assigns after it has first been sent, as in the standard library.

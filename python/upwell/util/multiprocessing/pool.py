@@ -9,7 +9,7 @@ import pickle
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import TYPE_CHECKING, Any
 
 from upwell import _driver
 from upwell._cluster import whole_cpus
@@ -32,22 +32,21 @@ _CHUNKS_PER_PROCESS = 4
 
 
 class PoolActor:
-    """It is restored from an image or by a replay, since what its initialiser sets up is in no instance."""
+    """One with an initialiser is restored from an image or by a replay, since what that sets up is in no instance."""
 
-    def __init__(self, setup: list[ObjectRef[tuple[Function | None, tuple[Any, ...]]]]) -> None:
-        initializer, initargs = get(setup[0])
-        self._scopes: scopes.Scopes | None = None
-        if initializer:
-            self._scopes = {}
-            initializer, initargs = scopes.within(self._scopes, (initializer, initargs))
+    def __init__(self, setup: list[ObjectRef[tuple[Function, tuple[Any, ...]]]]) -> None:
+        self._is_set_up = bool(setup)
+        if setup:
+            scopes.share()
+            initializer, initargs = get(setup[0])
             initializer(*initargs)
 
-    def __reduce__(self) -> NoReturn:
-        raise pickle.PicklingError("what a pool's initialiser sets up is in no instance")
+    def __getstate__(self) -> dict[str, Any]:
+        if self._is_set_up:
+            raise pickle.PicklingError("what a pool's initialiser sets up is in no instance")
+        return dict(vars(self))
 
     def run(self, func: Function, calls: list[Iterable[Any]], kwargs: dict[str, Any]) -> list[Any]:
-        if self._scopes is not None:
-            func, calls, kwargs = scopes.within(self._scopes, (func, calls, kwargs))
         outcomes = []
         for args in calls:
             try:
@@ -84,7 +83,7 @@ class Pool:
         # A finished call's reply is kept, whatever a replay of it gives.
         options = {"scheduling_strategy": "SPREAD", "on_divergence": "warn"} | (ray_remote_args or {})
         self._class: Any = remote(PoolActor).options(**options)
-        self._setup = [put((initializer, tuple(initargs or ())))]
+        self._setup = [put((initializer, tuple(initargs or ())))] if initializer else []
         self._chunks_per_life = maxtasksperchild or math.inf
         self._turns = itertools.cycle(range(size))
         self._lock = threading.RLock()

@@ -1,53 +1,67 @@
 """Lets a pool's functions see what its initialiser has set.
 
-A script's functions travel by value, and each pickle has its own copy of the globals that they use. In a process of the
-standard library's pool they share one. So a pool's process loads each a second time, into the globals that it has.
+A script's functions and classes travel by value. Each pickle has its own copy of the globals that they use, and sets
+their classes' attributes again. In a process of the standard library's pool there is one of each. So is there here.
 """
 
 from __future__ import annotations
 
-import io
-import pickle
+import functools
 import types
-from typing import Any, TypeVar
+import weakref
+from typing import Any
 
 from cloudpickle import cloudpickle
 
-from upwell._serialization import Pickler
+from upwell._process import process
 
-T = TypeVar("T")
-
-Scopes = dict[tuple[Any, Any], dict[str, Any]]
-"""The globals of each module that has come by value, by its name and its file."""
-
-
-def within(scopes: Scopes, value: T) -> T:
-    """A copy whose functions use these globals. They add only the names that are not there yet."""
-    _, pieces, buffers, _ = Pickler().payload(value)
-    return _Unpickler(scopes, b"".join(pieces), buffers).load()  # type: ignore[no-any-return]
+_make_function = cloudpickle._make_function
+_fill_function = cloudpickle._function_setstate
+_fill_class = cloudpickle._class_setstate
 
 
-class _Unpickler(pickle.Unpickler):
-    def __init__(self, scopes: Scopes, stream: bytes, buffers: list[Any]) -> None:
-        super().__init__(io.BytesIO(stream), buffers=buffers)
-        self._scopes = scopes
-
-    def find_class(self, module: str, name: str) -> Any:
-        found, scopes = super().find_class(module, name), self._scopes
-
-        def make_function(code: types.CodeType, scope: dict[str, Any], *rest: Any) -> Any:
-            key = scope.get("__name__"), scope.get("__file__")
-            return found(code, scopes.setdefault(key, scope) if key[0] else scope, *rest)
-
-        if found is cloudpickle._make_function:
-            return make_function
-        return _fill_function if found is cloudpickle._function_setstate else found
+class _Scopes:
+    def __init__(self) -> None:
+        self.globals: dict[tuple[Any, Any], dict[str, Any]] = {}
+        """Of each module that has come by value, by its name and its file."""
+        self.classes: weakref.WeakSet[type] = weakref.WeakSet()
 
 
-def _fill_function(function: types.FunctionType, state: tuple[dict[str, Any], dict[str, Any]]) -> None:
-    scope, (attributes, slots) = function.__globals__, state
+_of_actors: weakref.WeakKeyDictionary[Any, _Scopes] = weakref.WeakKeyDictionary()
+"""Under a debugger, all actors share one process."""
+
+
+def share() -> None:
+    """From now on, a pickle that this actor loads adds only the names that are not there yet."""
+    _of_actors[process.actor] = _Scopes()
+    for stand_in in _make_in_scope, _fill_function_in_scope, _fill_class_once:
+        setattr(cloudpickle, stand_in.__name__, stand_in)
+
+
+def _own() -> _Scopes | None:
+    return _of_actors.get(process.actor) if process.actor else None
+
+
+@functools.wraps(_make_function)
+def _make_in_scope(code: types.CodeType, scope: dict[str, Any], *rest: Any) -> Any:
+    key, own = (scope.get("__name__"), scope.get("__file__")), _own()
+    return _make_function(code, own.globals.setdefault(key, scope) if own and key[0] else scope, *rest)
+
+
+@functools.wraps(_fill_function)
+def _fill_function_in_scope(function: types.FunctionType, state: tuple[dict[str, Any], dict[str, Any]]) -> None:
+    scope, (attributes, slots) = function.__globals__ if _own() else {}, state
     new = {name: it for name, it in slots["__globals__"].items() if name not in scope or _is_twin(scope[name], it)}
-    cloudpickle._function_setstate(function, (attributes, slots | {"__globals__": new}))
+    _fill_function(function, (attributes, slots | {"__globals__": new}))
+
+
+@functools.wraps(_fill_class)
+def _fill_class_once(cls: type, state: Any) -> Any:
+    if own := _own():
+        if cls in own.classes:
+            return cls
+        own.classes.add(cls)
+    return _fill_class(cls, state)
 
 
 def _is_twin(old: Any, new: Any) -> bool:
