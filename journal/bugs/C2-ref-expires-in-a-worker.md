@@ -13,3 +13,8 @@ garbage now holds things too, a worker that falls idle with such holds collects 
 `ref_left_out_of_checkpoint_expires.py`, and `test_a_handle_in_a_finished_tasks_garbage_does_not_keep_its_actor`.
 
 **Cost.** A task that has refs inside its arguments or results logs a hold and a release more. Not measured.
+
+Still open: a ref that a function has captured is held only for as long as that function is. If its task stores it in a module, or leaves a thread
+using it, and the function's maker then drops both, it expires. Pass it as an argument instead. `tests/bugs/calls/ref_kept_from_code_expires.py` shows it.
+Holding it, as Ray does for ever, would have each worker's cache of code keep captured values and actors alive. Not caching such code would
+empty its globals between tasks.
