@@ -13,6 +13,7 @@ from upwell._process import process
 from upwell._recording import recall, record
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import sites
+from upwell._worker.patience import WakingClock
 
 _UNNAMED = 0
 """An item that was put by something other than the step."""
@@ -100,9 +101,9 @@ def _await_item(queue: Any, name: int | None) -> tuple[Any] | None:
     """Takes the item of this name out, wherever it stands. Gives up when the replay is over."""
     if getattr(queue, "upwell_has_diverged", False):
         return None
-    deadline, extra_room = time.monotonic() + _PATIENCE_S, 0
+    clock, extra_room = WakingClock(), 0
     try:
-        while Recorder.is_replaying() and time.monotonic() < deadline:
+        while Recorder.is_replaying() and clock.elapsed_s() < _PATIENCE_S:
             with queue.mutex:
                 names = getattr(queue, "upwell_names", {})
                 for place, item in enumerate(queue.queue if name else ()):
@@ -115,7 +116,7 @@ def _await_item(queue: Any, name: int | None) -> tuple[Any] | None:
                     queue.maxsize, extra_room = queue.maxsize + 1, extra_room + 1
                     queue.not_full.notify()
             time.sleep(_POLL_S)
-        queue.upwell_has_diverged = time.monotonic() >= deadline
+        queue.upwell_has_diverged = clock.elapsed_s() >= _PATIENCE_S
         return None
     finally:
         with queue.mutex:

@@ -17,6 +17,7 @@ from typing import Any
 from upwell import _futures
 from upwell._worker.overlap.script import MAIL
 from upwell._worker.overlap.strands import PATIENCE_S, Strand
+from upwell._worker.patience import WakingClock
 
 # A round of the loop takes in fewer calls if the last took longer than this, since timers wait for it to end.
 _ROUND_S = 0.01
@@ -113,13 +114,13 @@ class Mailbox(selectors.DefaultSelector):
         script.record(MAIL, self._strand.name, self._strand.point, (names, ready, script.now() - awaited_since))
 
     def _repeat(self, names: list[Hashable], ready: list[tuple[int, int]], waited_s: float) -> Events:
-        deadline = time.monotonic() + PATIENCE_S + 2 * waited_s
+        clock, patience_s = WakingClock(), PATIENCE_S + 2 * waited_s
         self._is_awaited = True
         for name in names:
             while name not in self._calls and name not in self._callbacks:
                 # The node sends every call in the end, and a value that was read before can be had again.
                 is_sure = type(name) is bytes or _futures.are_any_awaited()
-                if not is_sure and self._gives_up(deadline, "awaited something that never came"):
+                if not is_sure and self._gives_up(clock, patience_s, "awaited something that never came"):
                     return []
                 self._strand.doze(_REPLAY_TICK_S)
             self._deliver(self._calls.pop(name) if name in self._calls else self._callbacks.pop(name)[0])
@@ -128,12 +129,12 @@ class Mailbox(selectors.DefaultSelector):
             found = {self._numbers[key.fd]: (key, mask) for key, mask in super().select(0)}
             if all(number in found and found[number][1] & mask for number, mask in ready):
                 return [(found[number][0], mask) for number, mask in ready]
-            if self._gives_up(deadline, "was not sent the input that it had read"):
+            if self._gives_up(clock, patience_s, "was not sent the input that it had read"):
                 break
             self._strand.doze(min(tick / 10_000, _REPLAY_TICK_S))
         return []
 
-    def _gives_up(self, deadline: float, how: str) -> bool:
-        if is_late := time.monotonic() > deadline:
+    def _gives_up(self, clock: WakingClock, patience_s: float, how: str) -> bool:
+        if is_late := clock.elapsed_s() > patience_s:
             self._strand.turns.diverge(self._strand, how)
         return is_late

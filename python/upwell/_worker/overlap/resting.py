@@ -24,6 +24,7 @@ from upwell._worker.overlap.script import Part, Point
 from upwell._worker.overlap.spawning import is_executors, run_as
 from upwell._worker.overlap.strands import Strand
 from upwell._worker.overlap.turns import Turns
+from upwell._worker.patience import WakingClock
 
 # These have had no effect for as long as they wait.
 _WAITS = {each.__code__ for each in (threading.Event.wait, threading.Semaphore.acquire, queue.Queue.get)}
@@ -61,9 +62,9 @@ class Place(NamedTuple):
 
         part, strand.part, strand.waited_s, strand.resume = strand.part, Part(), self.waited_s, arrive
         start()
-        deadline = time.monotonic() + _RESUME_PATIENCE_S
+        clock = WakingClock()
         while strand.resume is not None or strand.turns.holder is strand:
-            if strand.is_over or time.monotonic() > deadline:
+            if strand.is_over or clock.elapsed_s() > _RESUME_PATIENCE_S:
                 raise RuntimeError(f"{self.label} did not come back to where it had been waiting")
             time.sleep(_RESUME_TICK_S)
 

@@ -14,6 +14,7 @@ from upwell._native import Recorder, Tape
 from upwell._worker.overlap.positions import Trap
 from upwell._worker.overlap.script import INPUTS, PREEMPTION, READING, RETURN, TURN, Entry, Part, Point
 from upwell._worker.overlap.spawning import here
+from upwell._worker.patience import WakingClock
 
 if TYPE_CHECKING:
     from upwell._worker.overlap.eventloop import Loop
@@ -306,9 +307,9 @@ class Strand:
 
     def _insist(self, is_ready: Callable[[], bool], patience_s: float) -> None:
         """An earlier run did not wait here, so whatever is in the way must be outside the turns, and about to go."""
-        deadline, pause_s = self.turns.script.now() + patience_s, 1e-5
+        clock, pause_s = WakingClock(), 1e-5
         while not is_ready():
-            if self.turns.script.now() > deadline:
+            if clock.elapsed_s() > patience_s:
                 return self.turns.diverge(self, "waited where it had not before")
             self.doze(pause_s := min(2 * pause_s, 0.01))
 

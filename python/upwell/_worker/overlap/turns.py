@@ -22,6 +22,7 @@ from upwell._worker.overlap.positions import position_of
 from upwell._worker.overlap.script import PREEMPTION, Script
 from upwell._worker.overlap.spawning import here
 from upwell._worker.overlap.strands import PATIENCE_S, Strand, lock_for_real, unlock_for_real
+from upwell._worker.patience import WakingClock
 
 if TYPE_CHECKING:
     from upwell._native import PastTurns, Run, Session
@@ -239,23 +240,24 @@ class Turns:
 
     def _monitor(self) -> None:
         """Watches for as long as any strand waits for a turn."""
-        seen, since = None, 0.0
+        seen, since, clock = None, 0.0, WakingClock()
         with contextlib.suppress(SessionLost):
             while True:
                 if not self._queue and not self.script.turns:
                     lock_for_real(self._alarm)
                 with self.mutex:
-                    holder, now = self.holder, time.monotonic()
+                    holder, now, awake = self.holder, time.monotonic(), clock.elapsed_s()
                     if seen != (seen := (self._taken, holder and holder.point)):
-                        since = self._taken_at if holder and holder.point == self._taken_point else now
-                    if self.is_restoring:
-                        since = now
+                        is_new_turn = holder and holder.point == self._taken_point
+                        since = clock.reading_at(self._taken_at) if is_new_turn else awake
+                    if self.is_restoring or (self._is_frozen and not holder):
+                        since = awake
                     elif self.script.turns or (holder and (holder.part.turns or holder.is_finished)):
-                        self._watch_replay(holder, now - since)
+                        self._watch_replay(holder, awake - since)
                     elif self._queue and not self._is_frozen:
                         self.is_wanted = now - next(iter(self._queue.values())) > _FAIRNESS_S
                         if holder:
-                            self._watch(holder, now - since)
+                            self._watch(holder, awake - since)
                         else:
                             self._wake_next()
                 time.sleep(_POOLED_SLICE_S if now - self._preempted_at < _VIGILANCE_S else _TICK_S)

@@ -1,0 +1,18 @@
+# V1: an actor with threads or coroutines died for good when it came back from an old image
+
+**How it showed.** In the promise check a plain async actor was restored three times from one image. The fourth time it was ended within a second,
+since its event loop "did not take its turn". That broke B7 and D9. An actor whose thread wakes every few milliseconds died nearly every time,
+if its image was over five seconds old.
+
+**Cause.** A replay is given up when a strand has not taken its turn for five seconds. The thread that watches for this is in the image too, with
+the time at which it began to wait, so the image's age counted as waiting. A freeze of the process during a replay counted likewise.
+
+**Fix.** Those waits go by a `WakingClock` (`_worker/patience.py`), which counts at most half a second between two looks. And no turn is overdue
+while turns are held back for an image.
+
+**Test.** `tests/bugs/checkpoints/old_image_uses_up_patience.py`.
+
+**Cost.** A replay that really is stuck is given up later, if its process is also starved.
+
+**What is left.** It is still a timeout that says that a replay has differed. The wait for a future that was never begun (`_futures.py`, ten
+seconds) goes by the plain clock, so a freeze just then may let a task's re-run take its futures in another order. No program shows that.
