@@ -202,8 +202,9 @@ impl Tape {
         time_ns
     }
 
+    /// The marks of saves are never read, so they do not count.
     pub fn is_replaying(&self, branch: u64) -> bool {
-        self.unread.get(&branch).is_some_and(|unread| *unread > 0)
+        self.unread.get(&branch).is_some_and(|unread| *unread > usize::from(branch == SAVES.0 && self.has_save_ahead()))
     }
 
     /// What has not been replayed by now never will be, by this attempt or a later one.
