@@ -11,12 +11,21 @@ The number of processes is bounded by the order of work instead (`scheduler/src/
 held back while 64 tasks, and four for each core, are blocked at its depth or deeper. They may be waiting for that very task, so the limit
 rises for as long as one is held back, as the square root of the time.
 
-**Tests.** In `tests/bugs/calls`: `blocked_tasks_share_globals.py`, `blocked_tasks_overwrite_results.py`, `task_off_main_thread.py`,
+That left a chain of depth N with N processes, so one of 10,000, which had finished before, would exhaust its machine. Beyond 256 blocked tasks a node now
+makes them *dormant* (`node/src/shard/sessions/dormancy.rs`): it ends the process, keeps the read open, and runs the task again for nothing once the read can be answered.
+A timeout that passes meanwhile is written into the history. The worker is asked first, and stays if it has anything that others might miss
+(`client/src/worker/footprint.rs`). The limit on starts also rises 32 times more slowly while the blocked tasks are being answered, or a crowd of long
+callers of one actor would all be started.
+
+**What failed.** Making the longest blocked task dormant at once: one that read 200 values in turn was replayed for each, and 3 of 400 simulated seeds never ended.
+So a task must have waited ten times as long as it had run. And giving a woken task only the rest of its timeout: it read its clock afresh, and saw the timeout come early.
+
+**Tests.** `tests/test_dormancy.py`. Four in five of the simulator's seeds have a bound of 0 or 2. In `tests/bugs/calls`: `blocked_tasks_share_globals.py`, `blocked_tasks_overwrite_results.py`, `task_off_main_thread.py`,
 `crash_fails_blocked_neighbours.py` and `declared_child_overwrites_parents_global.py`. `tests/test_children.py` has a deep tree and a wide one.
 The simulator flags any task that is sent to a busy worker, and the scheduler's own tests have a crowd and a barrier.
 
-**Cost.** A blocked task costs a process and not a thread, so a chain of depth N takes N processes, of about 8 MB each. *Measured* once, on four cores of
-a machine at a load of 80: a chain of 1,000 took 78 s, `fib(20)` took 12 s and 233 processes, and 5,000 tasks that waited 10 s for one value took 459.
+**Cost.** A blocked task costs a process of about 5.5 MB, or else a second run, where it cost a thread. *Measured* once, on two cores of
+a machine at a load of 45: a chain of 3,000 took 25 s, and one of 10,000 took 126 s, 263 processes and 1.5 GB.
 Every declared child is now logged and
 scheduled like any task. The figures in `docs/` that rest on kept children were not measured again.
 
@@ -33,3 +42,9 @@ once in `fib(19)`. They now stay queued while 16 jobs lack a worker, and that ru
 Still open: only blocked tasks are bounded, and one that is waiting for a submission to be saved is not blocked. On three nodes, `fib(19)` with
 `num_cpus=0` passed 1,800 processes and was stopped, where `fib(20)` with one CPU each took 648. It has no program in `tests/bugs`, since that
 would exhaust the machine.
+`Reply::OfferDormancy` and `Op::AcceptDormancy` are new.
+
+**Still open.** Tasks that cannot be made dormant, which [the specification](../../docs/specification.md) lists, still take a process each, so some thousands of them
+in a chain exhaust a machine (`tests/bugs/calls/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. An image of each
+would do for some of them, and was not tried. A dormant task whose replay differs for a reason that nothing records, such as native code's entropy, makes its calls again,
+with a warning, as it would after a death. One that native code has changed the world for changes it again, and one that is cancelled runs no `finally`.

@@ -382,6 +382,10 @@ class Recorder:
         """Whether a replay in this process has differed, and has gone on."""
 
     @staticmethod
+    def note_unrecorded() -> None:
+        """The process is doing something that a re-run would do again, so its tasks are never made dormant."""
+
+    @staticmethod
     def set_paused(is_paused: bool) -> bool:
         """Returns whether it was."""
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 import functools
 import hashlib
 import pickle
+import sys
 from collections.abc import Callable
 from typing import Any, ParamSpec, TypeVar
 
@@ -26,7 +27,7 @@ def unrecorded() -> _Unrecorded:
     Use it for secrets, and for timings that a replay must not repeat. A replay reads these afresh, so it differs if
     they decide a call or an actor's reply.
     """
-    return _Unrecorded()
+    return _Unrecorded() if sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.") else _UsersUnrecorded()
 
 
 class _Unrecorded:
@@ -41,10 +42,16 @@ class _Unrecorded:
     def __call__(self, function: Callable[P, T]) -> Callable[P, T]:
         @functools.wraps(function)
         def call(*args: P.args, **keywords: P.kwargs) -> T:
-            with _Unrecorded():
+            with type(self)():
                 return function(*args, **keywords)
 
         return call
+
+
+class _UsersUnrecorded(_Unrecorded):
+    def __enter__(self) -> None:
+        Recorder.note_unrecorded()
+        super().__enter__()
 
 
 def site_of(*parts: object) -> int:

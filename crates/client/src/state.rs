@@ -19,6 +19,7 @@ use crate::transport::burst::Burst;
 use crate::transport::connection::{Connection, Heard, Welcome, breach};
 use crate::transport::memory::Memory;
 use crate::values::lease::Lease;
+use crate::worker::footprint::Footprint;
 use crate::worker::pool::Pool;
 
 /// The submissions of a burst share writes, within these two limits.
@@ -176,6 +177,11 @@ impl State {
                 Output::Read if self.waiters.has_leader() => {}
                 Output::Read => self.read(),
                 Output::Interrupt(step) => self.pool.on_cancel.iter().for_each(|listener| listener(step)),
+                Output::OfferDormancy(read) => {
+                    if self.pool.footprint.as_ref().is_some_and(Footprint::is_unchanged) {
+                        self.session.tell(None, Op::AcceptDormancy(read));
+                    }
+                }
                 Output::Warned => self.has_unshown_warning.store(true, Relaxed),
             }
         }

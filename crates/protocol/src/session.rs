@@ -206,6 +206,8 @@ pub enum Op {
     /// The actor that this worker is to host had these GPUs before, and takes them in place of its own if they are free.
     /// Answered by a [`Reply::Ready`] with all of the node's GPUs, and first those that the actor then has.
     KeepGpus(Vec<u32>),
+    /// Accepts [`Reply::OfferDormancy`]. If the read with this number is still open, the worker is ended.
+    AcceptDormancy(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -283,6 +285,7 @@ impl Op {
             | Op::Flush
             | Op::AwaitRoom { .. }
             | Op::Abandon(_)
+            | Op::AcceptDormancy(_)
             | Op::Describe
             | Op::Remark(_)
             | Op::KeepRecording { .. }
@@ -465,6 +468,9 @@ pub enum Reply {
     Farewell,
     /// Interrupt this step, or withdraw it. A worker that is computing does not read, so its runtime signals it.
     Cancel(TaskId),
+    /// Too many tasks are blocked, this worker's among them, in the read with this number. If its process has nothing that
+    /// a re-run would lack or repeat, it says [`Op::AcceptDormancy`].
+    OfferDormancy(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

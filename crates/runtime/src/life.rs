@@ -146,7 +146,7 @@ impl<C: Core> Life<C> {
             found: options.found.take(),
             contacts: options.contacts.clone(),
             seed: os::random()?,
-            limits: Limits { timeouts: options.timeouts, ..Limits::default() },
+            limits: Limits { timeouts: options.timeouts, blocked_tasks: blocked_tasks(options), ..Limits::default() },
             replays_go_first: threads::may_raise_priority(),
         };
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
@@ -497,4 +497,11 @@ impl<C: Core> Life<C> {
 fn writer(volumes: &mut Option<[VolumeWriter; 2]>, volume: Volume) -> &mut VolumeWriter {
     let [log, coordinator] = volumes.as_mut().expect("the node has a disk");
     if volume == Volume::Log { log } else { coordinator }
+}
+
+/// The usual number is for every 32 cores.
+fn blocked_tasks(options: &crate::Options) -> usize {
+    let chosen = std::env::var("UPWELL_BLOCKED_TASKS").ok().and_then(|text| text.parse().ok());
+    let cores = (options.resources.cpu / upwell_protocol::UNIT).max(1) as usize;
+    chosen.unwrap_or(Limits::default().blocked_tasks * cores.div_ceil(32))
 }

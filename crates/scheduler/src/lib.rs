@@ -17,7 +17,7 @@ mod uplink;
 pub use bundles::{RunTime, RunTimes};
 pub use gang::{Room, arrange};
 pub use global::{Global, MAX_DISPLACED};
-pub use local::{Local, Mobility};
+pub use local::{Local, Mobility, Spell};
 pub use pool::Pool;
 pub use recovery::{LaneLimits, RecoveryLane};
 pub use silence::SilenceDetector;

@@ -14,6 +14,8 @@ pub enum Output {
     Read,
     /// A step that has begun is cancelled.
     Interrupt(TaskId),
+    /// As [`upwell_protocol::session::Reply::OfferDormancy`].
+    OfferDormancy(u64),
     /// A warning has come, which the user should see before any later result.
     Warned,
 }

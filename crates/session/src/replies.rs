@@ -48,6 +48,7 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => self.handle_cancel(step),
+            Reply::OfferDormancy(read) => self.outputs.push_back(Output::OfferDormancy(read)),
         }
         Ok(())
     }

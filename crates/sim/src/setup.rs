@@ -94,6 +94,7 @@ impl Setup {
                 snapshot_after_bytes: 4 * unit_bytes,
                 segment_bytes: 8 * unit_bytes,
                 open_jobs: unit_bytes / 128,
+                blocked_tasks: unit_bytes / 512,
                 name_fan_out: unit_bytes.div_ceil(512),
             };
         }

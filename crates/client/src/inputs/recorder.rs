@@ -147,6 +147,11 @@ impl Recorder<'_> {
         IS_PAUSED.replace(is_paused)
     }
 
+    /// The process is doing something that a re-run would do again, so its tasks are never made dormant.
+    pub fn note_unrecorded() {
+        crate::worker::footprint::note_unrecorded();
+    }
+
     /// Whether the thread's step has yet to get past all that it did in earlier attempts.
     pub fn is_replaying(self) -> bool {
         let Ok(state) = self.0.author.exchange.lock() else { return false };

@@ -2,6 +2,7 @@
 
 pub mod capturer;
 pub mod effort;
+pub mod footprint;
 pub mod last_words;
 mod long_steps;
 pub mod nudge;
@@ -63,7 +64,9 @@ impl Inputs {
 impl Worker<'_> {
     /// A worker's session ends with its node.
     pub fn connect(socket: &str, variables: Variables) -> Result<Session, Error> {
-        Session::new(dial::worker(socket, variables)?).inspect(last_words::listen)
+        let session = Session::new(dial::worker(socket, variables)?).inspect(last_words::listen)?;
+        session.author.exchange.open()?.pool.footprint = footprint::Footprint::take();
+        Ok(session)
     }
 
     /// One thread takes all of a worker's orders. A run becomes its step.

@@ -6,6 +6,7 @@ use upwell_protocol::TaskId;
 use upwell_session::{Order, Work};
 
 use super::effort::EffortMeter;
+use super::footprint::Footprint;
 use super::long_steps::LongSteps;
 use super::vigil::Vigil;
 
@@ -14,6 +15,8 @@ pub struct Pool {
     /// Is told of each cancelled step that has been taken.
     pub on_cancel: Option<Box<dyn Fn(TaskId) + Send>>,
     pub checkpoint_began: Option<Instant>,
+    /// A process that was restored from an image has none.
+    pub footprint: Option<Footprint>,
     pub long_steps: LongSteps,
     /// The keeper is to end, since an image is about to be taken or restored.
     pub is_suspended: bool,

@@ -150,6 +150,10 @@ impl Inspection<'_> {
             let awaited = self.reads.awaited_by(self.ledger, attempt.session, spec.id);
             return awaited.map_or(State::Running { for_us }, |on| State::Blocked { on, for_us });
         }
+        let dormant = self.reads.dormant_in(spec.id);
+        if let Some(on) = dormant.and_then(|read| self.reads.awaited_by(self.ledger, read.session, spec.id)) {
+            return State::Blocked { on, for_us: 0 };
+        }
         let objects = self.ledger.tables().objects();
         let is_being_fetched = |id: &&ObjectId| {
             let blob = objects.value(**id).and_then(|(value, _)| value.blob());

@@ -188,6 +188,7 @@ impl Shard {
             Effect::Called(actor) if self.suspension.is_suspended(actor) => self.place(cx, actor),
             Effect::Called(actor) => executor.pump(cx, ledger, keeper, actor),
             Effect::Stopped(actor) => {
+                self.reads.wake(ledger, executor, actor);
                 if let Some(worker) = executor.worker_of(actor)
                     && !self.interruptions.is_departing(worker)
                 {
@@ -204,7 +205,10 @@ impl Shard {
                     self.interruptions.dismiss(cx, worker);
                 }
             }
-            Effect::Cancelled(step) => self.interruptions.cancel(step),
+            Effect::Cancelled(step) => {
+                self.reads.wake(ledger, executor, step.job);
+                self.interruptions.cancel(step)
+            }
             Effect::Posted(to, count) => {
                 self.advances.handle_posted(to);
                 let (lsn, deadline) =
@@ -332,6 +336,7 @@ impl Shard {
             self.executor.pooling.stop(&mut self.ledger);
         }
         self.advances.poll(cx, &self.ledger, &self.mailer);
+        self.reads.offer_dormancy(cx);
         self.reads.arm(cx.now, &self.ledger);
         self.lookout.arm(cx.now, &self.ledger);
         self.quota_timer.arm(cx, &self.callers);

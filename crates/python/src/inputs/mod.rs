@@ -92,6 +92,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn note_unrecorded() {
+        client::Recorder::note_unrecorded()
+    }
+
+    #[staticmethod]
     fn set_paused(is_paused: bool) -> bool {
         client::Recorder::set_paused(is_paused)
     }

@@ -2,7 +2,8 @@
 //!
 //! A task is *held back* while too many that are at least as deep are blocked. So the deepest can always start, and
 //! subtrees finish. But the blocked tasks may be waiting for one that is held back, so the limit rises for as long as any
-//! is, ever more slowly.
+//! is, ever more slowly. It rises far more slowly while they are being answered, since they may then be polling for it,
+//! but are probably just long.
 
 use std::collections::BTreeMap;
 
@@ -13,28 +14,60 @@ const LIMIT_PER_CORE: u32 = 4;
 /// The limit rises by this much once a task has been held back for [`PATIENCE_PER_TASK`] times the limit.
 const LIMIT_STEP: u32 = 32;
 const PATIENCE_PER_TASK: Duration = Duration::from_millis(2);
+/// While this many of those that were blocked are answered within that time, it takes [`BUSY_ROUNDS`] such times.
+const BUSY_ANSWERS: u32 = 4;
+const BUSY_ROUNDS: u32 = 32;
+
+/// One spell of a task's being blocked.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spell {
+    depth: u16,
+    serial: u64,
+}
+
+struct Held {
+    depth: u16,
+    /// When the limit may rise for it.
+    until: Time,
+    /// The first spell that began after it was held back, and how many earlier ones have ended since.
+    first_spell: u64,
+    answers: u32,
+}
 
 pub(super) struct Blocked {
     by_depth: BTreeMap<u16, u32>,
     count: u32,
     least_limit: u32,
     limit: u32,
-    /// The depth of a task that is being held back, and when the limit rises for it.
-    held: Option<(u16, Time)>,
+    spells: u64,
+    /// A task that is being held back.
+    held: Option<Held>,
+    busy_rounds: u32,
 }
 
 impl Blocked {
     pub fn new(cores: u32) -> Self {
         let limit = LEAST_LIMIT + LIMIT_PER_CORE * cores;
-        Blocked { by_depth: BTreeMap::new(), count: 0, least_limit: limit, limit, held: None }
+        Blocked {
+            by_depth: BTreeMap::new(),
+            count: 0,
+            least_limit: limit,
+            limit,
+            spells: 0,
+            held: None,
+            busy_rounds: 0,
+        }
     }
 
-    pub fn add(&mut self, depth: u16) {
+    pub fn add(&mut self, depth: u16) -> Spell {
         *self.by_depth.entry(depth).or_default() += 1;
         self.count += 1;
+        self.spells += 1;
+        Spell { depth, serial: self.spells - 1 }
     }
 
-    pub fn remove(&mut self, depth: u16) {
+    pub fn remove(&mut self, Spell { depth, serial }: Spell) {
+        self.held.iter_mut().for_each(|held| held.answers += u32::from(serial < held.first_spell));
         let level = self.by_depth.get_mut(&depth).expect("it was blocked");
         *level -= 1;
         if *level == 0 {
@@ -54,20 +87,25 @@ impl Blocked {
 
     /// Nothing else keeps a task of this depth from starting.
     pub fn note_held(&mut self, now: Time, depth: u16) {
-        self.held = self.held.or(Some((depth, now + self.patience())));
+        let until = now + self.patience();
+        self.held.get_or_insert(Held { depth, until, first_spell: self.spells, answers: 0 });
     }
 
     pub fn note_started(&mut self, depth: u16) {
-        self.held.take_if(|(held, _)| depth <= *held);
+        if self.held.take_if(|held| depth <= held.depth).is_some() {
+            self.busy_rounds = 0;
+        }
     }
 
     pub fn poll(&mut self, now: Time) {
-        if self.held.take_if(|(_, until)| *until <= now).is_some() {
-            self.limit = self.limit.max(self.count + LIMIT_STEP);
+        let Some(held) = self.held.take_if(|held| held.until <= now) else { return };
+        self.busy_rounds += 1;
+        if held.answers < BUSY_ANSWERS || self.busy_rounds >= BUSY_ROUNDS {
+            (self.limit, self.busy_rounds) = (self.limit.max(self.count + LIMIT_STEP), 0);
         }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.held.map(|(_, until)| until)
+        self.held.as_ref().map(|held| held.until)
     }
 }

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want};
 
 use self::blocked::Blocked;
+pub use self::blocked::Spell;
 use self::helpers::Helpers;
 use self::overflow::OverflowMeter;
 use self::queue::{Arrival, End, Queue};
@@ -301,14 +302,14 @@ impl Local {
     }
 
     /// A blocked task lends out its CPU.
-    pub fn block(&mut self, taken: &Shape, depth: u16) {
-        self.blocked.add(depth);
+    pub fn block(&mut self, taken: &Shape, depth: u16) -> Spell {
         self.lend(taken, 1);
+        self.blocked.add(depth)
     }
 
     /// It takes the CPU back at once, even if that overcommits the node: it has done part of its work already.
-    pub fn unblock(&mut self, taken: &Shape, depth: u16) {
-        self.blocked.remove(depth);
+    pub fn unblock(&mut self, taken: &Shape, spell: Spell) {
+        self.blocked.remove(spell);
         self.lend(taken, -1);
     }
 

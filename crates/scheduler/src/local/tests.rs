@@ -265,6 +265,21 @@ fn tasks_that_all_wait_for_each_other_all_start_in_the_end() {
 }
 
 #[test]
+fn a_crowd_of_long_tasks_whose_calls_are_being_answered_grows_slowly() {
+    let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+    (0..10_000).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    let mut callers = std::collections::VecDeque::new();
+    for now in (0..6000).map(|call| Time(0) + Duration::from_millis(10) * call) {
+        while local.start(now).is_some() {
+            callers.push_back(local.block(&shape, 0));
+        }
+        local.unblock(&shape, callers.pop_front().unwrap());
+        callers.push_back(local.block(&shape, 0));
+    }
+    assert!((100..300).contains(&callers.len()), "{} after a minute", callers.len());
+}
+
+#[test]
 fn a_polling_task_lets_its_child_start_on_an_overcommitted_node_but_not_its_like() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     (0..3).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));

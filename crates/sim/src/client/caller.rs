@@ -145,6 +145,7 @@ impl Caller {
                 }
                 Output::Write(urgency) => self.write(urgency, cx),
                 Output::Interrupt(step) => self.interrupted.push(step),
+                Output::OfferDormancy(read) => self.session.tell(None, Op::AcceptDormancy(read)),
                 // A simulated process and its node hear all that arrives, at once.
                 Output::Read | Output::Warned => {}
             }

@@ -50,6 +50,8 @@ pub struct Limits {
     pub segment_bytes: usize,
     /// A shard keeps this many jobs ready for use, and places this many in one turn.
     pub open_jobs: usize,
+    /// A node lets this many blocked tasks keep their processes, beside those that must.
+    pub blocked_tasks: usize,
     /// How many shards ask the registry for a name, once there are more nodes than the square of this.
     pub name_fan_out: usize,
     pub timeouts: Timeouts,
@@ -75,6 +77,7 @@ impl Default for Limits {
             snapshot_after_bytes: 4 << 20,
             segment_bytes: 8 << 20,
             open_jobs: 16 << 10,
+            blocked_tasks: 256,
             name_fan_out: 4,
             timeouts: Timeouts::default(),
         }

@@ -50,6 +50,7 @@ def has_helpers() -> bool:
 
 def note_conversation() -> None:
     """The step talks to something in a way that is not recorded. If that is a child, a replay will need it."""
+    Recorder.note_unrecorded()
     for helper in list(_helpers):
         helper._upwell_child.is_exposed = True
 

@@ -43,6 +43,7 @@ def _adapt(native: Any) -> None:
     def connect(database: Any, *args: Any, **keywords: Any) -> Any:
         from upwell._worker.inputs import connections  # Its class is built on SQLite's.
 
+        Recorder.note_unrecorded()
         if not is_clock_recorded:
             _warn_of_clock()
         options = connections.options_of(args, keywords)

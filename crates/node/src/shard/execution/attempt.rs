@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 
 use upwell_protocol::session::{Branch, Reply};
 use upwell_protocol::{Digest, Lsn, SessionId, Set, TaskId, Time};
+use upwell_scheduler::Spell;
 use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId};
 
 use super::divergence::{Asks, Question};
+use super::lines::Lines;
 use super::matcher::Matcher;
 use crate::shard::log::Ledger;
 
@@ -22,12 +24,17 @@ pub(crate) struct Attempt {
     pub diverged: bool,
     /// How many of its reads are waiting for other work.
     pub blocked: u32,
+    /// The latest in which there were any.
+    pub spell: Spell,
     /// Its worker has yet to say that it has begun.
     pub is_pending: bool,
     /// How many submissions, puts, waits and items it has made, new or repeated.
     pub outputs: u64,
     /// It is a bundle of one, so its worker does not say when it begins.
     pub is_unannounced: bool,
+    /// The attempt before it was ended to make the task dormant.
+    pub has_woken: bool,
+    pub lines: Lines,
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
     /// How many tasks lie between its driver and this one.
@@ -78,9 +85,12 @@ impl Attempt {
             replaying: step.is_some_and(Step::has_run),
             diverged: false,
             blocked: 0,
+            spell: Spell::default(),
             is_pending: false,
             outputs: 0,
             is_unannounced: false,
+            has_woken: false,
+            lines: Lines::default(),
             followers: VecDeque::new(),
             depth: 0,
             borrower: None,

@@ -13,6 +13,7 @@ use super::blame::{Blame, Testimony};
 use super::checkpoints::{Drafts, Effort, Pacer, fallbacks};
 use super::divergence::Replay;
 use super::lateness::{self, Lateness};
+use super::lines::Lines;
 use super::matcher::Matcher;
 use super::pooling::Pooling;
 use super::recording::record_crash;
@@ -41,6 +42,8 @@ pub(crate) struct Executor {
     hosted_by: Map<SessionId, TaskId>,
     /// The task that each other worker is running.
     running: Map<SessionId, TaskId>,
+    /// The tasks that have been made dormant and have not run since, with what each has printed.
+    dormant: Map<TaskId, Lines>,
     checkpoints: Pacer,
     pub drafts: Drafts,
     /// The workers that are loading a task's savepoint.
@@ -74,6 +77,7 @@ impl Executor {
             hosts: Map::default(),
             hosted_by: Map::default(),
             running: Map::default(),
+            dormant: Map::default(),
             checkpoints: Pacer::default(),
             drafts: Drafts::default(),
             restoring: Map::default(),
@@ -225,6 +229,7 @@ impl Executor {
         let left_behind: Vec<_> = held.take(MAX_FETCHED_AHEAD).collect();
         ledger.ask_for(cx, left_behind);
         let Some(job) = ledger.tables().job(id) else {
+            self.dormant.remove(&id);
             self.staffing.release(id);
             return true;
         };
@@ -285,6 +290,9 @@ impl Executor {
         *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
         let mut attempt = Attempt::new(ledger, StepId { job: id, index: 0 }, session, now);
         attempt.followers = followers;
+        if let Some(lines) = self.dormant.remove(&id) {
+            (attempt.has_woken, attempt.lines) = (true, lines);
+        }
         self.misled.get(&id).into_iter().for_each(|stacks| attempt.distrust(stacks.clone()));
         if let Some(job) = ledger.tables().job(id) {
             attempt.depth = job.depth;
@@ -317,9 +325,24 @@ impl Executor {
             host.stalled = false;
             self.pump(cx, ledger, keeper, id);
         } else if let Some(task) = ledger.tables().job(id).filter(|job| job.actor.is_none()) {
-            // Its arguments are here now, so here is best.
-            self.enqueue(cx.now, task, mobility_of(task, ledger.shard).min(Mobility::Reluctant));
+            // Its arguments are here now, so here is best. Only this node knows what a dormant task has printed.
+            let at_most = if self.dormant.contains_key(&id) { Mobility::Settled } else { Mobility::Reluctant };
+            self.enqueue(cx.now, task, mobility_of(task, ledger.shard).min(at_most));
+        } else {
+            self.dormant.remove(&id);
         }
+    }
+
+    /// The task's worker is about to be ended, and it is not to be queued until [`Executor::retry`].
+    pub fn make_dormant(&mut self, task: TaskId) {
+        let attempt = self.attempts.get_mut(&task).expect("it is blocked");
+        self.dormant.insert(task, std::mem::take(&mut attempt.lines).begin_again());
+    }
+
+    /// Whether the worker's driver has yet to be shown this text.
+    pub fn is_new_output(&mut self, worker: SessionId, text: &str) -> bool {
+        let attempt = self.running.get(&worker).and_then(|task| self.attempts.get_mut(task));
+        attempt.is_none_or(|attempt| attempt.lines.is_news(text))
     }
 
     /// Gives an actor all that is ready for it.
@@ -553,7 +576,9 @@ impl Executor {
             if let Some(crash) = death.in_task(&attempt).filter(|_| is_to_blame) {
                 record_crash(cx, ledger, task, crash);
             }
-            self.retry(cx, ledger, keeper, task);
+            if !self.dormant.contains_key(&task) {
+                self.retry(cx, ledger, keeper, task);
+            }
         }
     }
 

@@ -10,6 +10,7 @@ mod divergence;
 mod executor;
 mod interruptions;
 mod lateness;
+mod lines;
 mod matcher;
 mod outcome;
 mod pooling;
@@ -19,7 +20,7 @@ mod staffing;
 mod vitals;
 
 pub(crate) use self::actor::{Host, end_if_replay_is_lost};
-pub(crate) use self::attempt::Verdict;
+pub(crate) use self::attempt::{Attempt, Verdict};
 pub(crate) use self::checkpoints::fallbacks;
 pub(crate) use self::divergence::{Asks, Question, judge_background};
 pub(crate) use self::executor::Executor;

@@ -121,12 +121,12 @@ impl Staffing {
         }
     }
 
-    pub fn block(&mut self, attempt: &Attempt) {
-        self.local.block(&self.taken[&attempt.step.job], attempt.depth);
+    pub fn block(&mut self, attempt: &mut Attempt) {
+        attempt.spell = self.local.block(&self.taken[&attempt.step.job], attempt.depth);
     }
 
     pub fn unblock(&mut self, attempt: &Attempt) {
-        self.local.unblock(&self.taken[&attempt.step.job], attempt.depth);
+        self.local.unblock(&self.taken[&attempt.step.job], attempt.spell);
     }
 
     /// Gives up every job that has no worker and could run elsewhere.

@@ -195,6 +195,10 @@ impl Ledger {
         self.agenda.extend(self.parked.remove(&on).into_iter().flatten().map(Deferred::Retry));
     }
 
+    pub fn retry(&mut self, waiter: Waiter) {
+        self.agenda.push_back(Deferred::Retry(waiter));
+    }
+
     pub fn next_deferred(&mut self) -> Option<Deferred> {
         self.agenda.pop_front()
     }

@@ -4,6 +4,7 @@ mod admission;
 mod background;
 mod callers;
 mod census;
+mod dormancy;
 mod errors;
 mod long_history;
 mod pairing;

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::{FETCH_ALLOWANCE, Reply, VALUES_PER_REPLY, is_race};
 use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, Value, codec, earliest};
-use upwell_store::tables::{Answer, Objects, Record};
+use upwell_store::tables::{Answer, By, Objects, Record, Slot, StepId};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::dormancy::{Dormancy, LEAST_DORMANCY};
 use super::errors::ErrorWatch;
 use super::long_history::warn_if_long;
 use super::prefetch::Prefetch;
@@ -35,6 +36,7 @@ pub(crate) struct Reads {
     timeouts: BTreeSet<(Time, ReadId)>,
     /// Those that wait for room, by the backlog that each must see the shard fall below.
     crowded: BTreeSet<(u64, ReadId)>,
+    dormancy: Dormancy,
     errors: ErrorWatch,
     read_ahead: ReadAhead,
     prefetch: Prefetch,
@@ -86,6 +88,19 @@ impl Outcome {
 }
 
 impl Read {
+    /// Whether it lacks values, and has no other reason to end before long.
+    fn may_last(&self, now: Time, table: &Objects) -> bool {
+        let lacks_values = match self.kind {
+            // One of this length is part of a longer get, whose reader will soon ask for more.
+            Kind::Get { sealed } => sealed < self.objects.len() && self.objects.len() != VALUES_PER_REPLY,
+            Kind::Wait { lacking, timeout_at, .. } => {
+                lacking > 0 && timeout_at.is_none_or(|at| at > now + LEAST_DORMANCY)
+            }
+            Kind::Room { .. } => false,
+        };
+        lacks_values && !(self.ends_at_an_error() && self.objects.iter().any(|id| table.is_error(*id)))
+    }
+
     fn ends_at_an_error(&self) -> bool {
         match self.kind {
             Kind::Get { .. } => is_race(&self.objects),
@@ -194,6 +209,11 @@ impl Reads {
 
     fn advance(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
         let Some(read) = self.open.get_mut(&id) else { return };
+        if let Some(task) = self.dormancy.task_of(id) {
+            return if is_over_for_dormant(cx, ledger, id, read, task) {
+                self.close(ledger, executor, id)
+            };
+        }
         match &mut read.kind {
             Kind::Get { sealed } => {
                 let (waiter, shown) = (Waiter::Read(id), &read.objects[..read.objects.len().min(VALUES_PER_REPLY)]);
@@ -258,12 +278,62 @@ impl Reads {
         if let Some(task) = read.waiter {
             executor.block(id.session, task);
         }
+        if let Some(attempt) = executor.attempt(id.session, read.reader.task)
+            && read.may_last(cx.now, ledger.tables().objects())
+            && self.dormancy.allows(ledger, attempt)
+        {
+            self.dormancy.add_candidate(cx.now, id, attempt);
+        }
+    }
+
+    /// The read's worker has accepted an offer. Returns whether its task is now dormant, so that it must be ended.
+    pub fn make_dormant(&mut self, now: Time, ledger: &Ledger, executor: &mut Executor, id: ReadId) -> bool {
+        let is_only_read = self.of_session(id.session) == [id];
+        let Some(read) =
+            self.open.get(&id).filter(|read| is_only_read && read.may_last(now, ledger.tables().objects()))
+        else {
+            return false;
+        };
+        let attempt = executor.attempt(id.session, read.reader.task);
+        let Some(attempt) = attempt.filter(|attempt| self.dormancy.allows(ledger, attempt)) else { return false };
+        let task = attempt.step.job;
+        executor.make_dormant(task);
+        self.dormancy.remove(id);
+        self.dormancy.begin(id, task);
+        true
+    }
+
+    /// The read that a dormant task waits in.
+    pub fn dormant_in(&self, task: TaskId) -> Option<ReadId> {
+        self.dormancy.read_of(task)
+    }
+
+    /// Has a task queued again, if it is dormant.
+    pub fn wake(&mut self, ledger: &mut Ledger, executor: &mut Executor, task: TaskId) {
+        self.dormant_in(task).into_iter().for_each(|read| self.close(ledger, executor, read));
+    }
+
+    /// The session is over.
+    pub fn close_all(&mut self, ledger: &mut Ledger, executor: &mut Executor, session: SessionId) {
+        for read in self.of_session(session) {
+            if self.dormancy.task_of(read).is_none() {
+                self.close(ledger, executor, read);
+            }
+        }
+    }
+
+    /// Call once all else has acted.
+    pub fn offer_dormancy(&mut self, cx: &mut Context) {
+        while let Some(read) = self.dormancy.poll(cx.now, cx.copies.limits().blocked_tasks) {
+            cx.reply(read.session, Reply::OfferDormancy(read.number));
+        }
     }
 
     /// One of the read's objects is an error.
     fn cut_short(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
         let read = &self.open[&id];
         match read.kind {
+            _ if self.dormancy.task_of(id).is_some() => {}
             // It lacks no more than a blob or a save.
             Kind::Get { sealed } if sealed == read.objects.len() => return,
             Kind::Wait { lacking: 0, .. } => return,
@@ -293,6 +363,9 @@ impl Reads {
         parked_on.iter().for_each(|object| ledger.unpark(*object, Waiter::Read(id)));
         if let Some(task) = read.waiter {
             executor.unblock(id.session, task);
+        }
+        if let Some(task) = self.dormancy.remove(id) {
+            ledger.retry(Waiter::Job(task));
         }
     }
 
@@ -351,7 +424,7 @@ impl Reads {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.timeouts.first().map(|(at, _)| *at), self.errors.deadline()])
+        earliest([self.timeouts.first().map(|(at, _)| *at), self.errors.deadline(), self.dormancy.deadline()])
     }
 }
 
@@ -392,6 +465,34 @@ fn all_or_error(table: &Objects, objects: &[ObjectId]) -> Vec<u32> {
         true => indices.filter(|index| table.is_error(objects[*index as usize])).take(1).collect(),
         false => indices.collect(),
     }
+}
+
+/// A timeout enters the task's history, or else its re-run would wait all over again.
+fn is_over_for_dormant(cx: &mut Context, ledger: &mut Ledger, id: ReadId, read: &mut Read, task: TaskId) -> bool {
+    let (table, step) = (ledger.tables().objects(), StepId { job: task, index: 0 });
+    let (ready, question) = match &mut read.kind {
+        Kind::Get { sealed } => {
+            let Err(Lack::Value(index)) = ledger.await_seals(Waiter::Read(id), &read.objects, *sealed) else {
+                return true;
+            };
+            *sealed = index;
+            return false;
+        }
+        Kind::Wait { lacking: 1.., timeout_at, .. } if timeout_at.is_none_or(|at| cx.now < at) => return false,
+        Kind::Wait { lacking: 1.., outcome: Outcome::AllOrError { question }, .. } => {
+            (all_or_error(table, &read.objects), *question)
+        }
+        Kind::Wait { lacking: 1.., outcome: Outcome::First { count, question }, .. } => {
+            let ready = (0..).zip(&read.objects).filter(|(_, id)| !table.is_pending(**id));
+            (ready.map(|(index, _)| index).take(*count).collect(), *question)
+        }
+        Kind::Wait { .. } | Kind::Room { .. } => return true,
+    };
+    if let Some(Question { branch, digest, site, .. }) = question.filter(|_| ledger.tables().step(step).is_some()) {
+        let by = By::Step { step, slot: Some(Slot { branch, question: digest, site }) };
+        ledger.commit(cx, Record::Choose { by, ready });
+    }
+    true
 }
 
 fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId, read: &Read) {

@@ -10,6 +10,7 @@ use upwell_store::tables::{Record, Tables};
 use super::admission;
 use super::callers::Callers;
 use super::quota::{self, QuotaTimer, Ruling};
+use super::reads::ReadId;
 use super::requests::{Desk, is_repeat};
 use crate::Output;
 use crate::context::Context;
@@ -139,6 +140,11 @@ impl Reception<'_> {
                 let number = request.number;
                 return self.refuse(cx, session, number, &invalid);
             }
+            if let Op::AcceptDormancy(number) = request.op
+                && reads.make_dormant(cx.now, ledger, executor, ReadId { session, number })
+            {
+                return self.close(cx, session);
+            }
             if let Op::Unrepeatable = request.op {
                 caller.unrepeatable = request.within;
             }
@@ -235,7 +241,7 @@ impl Reception<'_> {
             executor.remove_worker(cx, ledger, keeper, session, died);
             interruptions.remove_worker(session);
         }
-        reads.of_session(session).into_iter().for_each(|read| reads.close(ledger, executor, read));
+        reads.close_all(ledger, executor, session);
         if caller.driver && !died {
             self.callers.expect_back(caller.id, cx.now..cx.now + retention(cx));
         } else if ledger.tables().leases().get(caller.id).is_some() {

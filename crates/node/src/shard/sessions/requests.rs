@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::session::{CallSite, Op, PutKind, Reply, Request};
+use upwell_protocol::session::{CallSite, Notice, Op, PutKind, Reply, Request};
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
     Body, CallerId, Demand, Digest, Durability, Duration, Failure, Kind, Lsn, ObjectId, Placement, SessionId, Spec,
@@ -161,7 +161,7 @@ impl Desk<'_> {
             Op::Pin(object) => self.ledger.commit(cx, Record::Pin { by, object }),
             Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
             Op::Consume { task, count } => self.ledger.commit(cx, Record::Consume { by, task, count }),
-            Op::Unrepeatable => {}
+            Op::Unrepeatable | Op::AcceptDormancy(_) => {}
             Op::Flush => {}
 
             Op::Get(objects) => {
@@ -309,6 +309,8 @@ impl Desk<'_> {
                     self.ledger.commit(cx, Record::Fail { job: actor.spec.id, failure: actor.died(reason) });
                 }
             }
+            Op::Notify { notice: Notice::Stdout { text, .. } | Notice::Stderr { text, .. }, .. }
+                if !self.executor.is_new_output(id.session, &text) => {}
             Op::Notify { driver, notice } => cx.notify(driver, notice),
             Op::Warn { driver, warning } => self.ledger.commit(cx, Record::Warn(driver, warning)),
             Op::Diverge { reason } => {

@@ -79,7 +79,8 @@ impl Reception<'_> {
     }
 
     fn follow_reads(&self, task: TaskId) -> Option<Vec<(ShardId, Dependency)>> {
-        let (reads, worker) = (&self.desk.reads, self.desk.executor.attempts.get(&task)?.session);
+        let (reads, attempt) = (&self.desk.reads, self.desk.executor.attempts.get(&task));
+        let worker = attempt.map(|attempt| attempt.session).or_else(|| Some(reads.dormant_in(task)?.session))?;
         let mut own = reads.of_session(worker).into_iter().filter(|read| reads.is_made_by(*read, task));
         own.find_map(|read| reads.indispensable(self.desk.ledger, read)).map(|values| self.here(values))
     }

@@ -16,6 +16,7 @@ pub const LIMITS: Limits = Limits {
     snapshot_after_bytes: 4_000,
     segment_bytes: 6_000,
     open_jobs: 0,
+    blocked_tasks: 0,
     name_fan_out: 1,
 };
 
