@@ -3,18 +3,22 @@
 A run of Tune goes by files that its first attempt has changed, so it cannot be replayed, and the replay raised an error on
 purpose.
 
-Now a replay that reaches Tune or Train submits the script anew, and ends with a result that names its successor. The old run's
-actors end with their handles. `upwell wait` and `stop` follow on. `Tuner.fit` resumes a run that this job began, which it finds
-in a file `.upwell-DRIVER` in the run's storage. After three crashes in a row, each within a minute, the job ends with the old error.
-A lost machine is no crash. The script records that it has reached Tune, so a later attempt passes the job on at once.
-A first version hung, since the old run's placement groups kept their cores. They now have names, by which they are removed.
+`Tuner.fit` now runs outside the script's history: its calls are on the worker's lease, and its inputs are not recorded. A replay does
+it live, and goes on replaying afterwards. It resumes a run that this job began, which it finds in a file `.upwell-DRIVER` in the run's
+storage. A first version hung, since the old run's placement groups kept their cores. They now have names, by which they are removed.
 
-Tests: the two `submitted_tune_run_*.py` in `tests/bugs/commands`, and two in `tests/ray_libraries/test_other_libraries.py`.
+A replay that reaches any other run of Tune or Train submits the script anew, and ends with a result that names its successor. `upwell wait`
+and `stop` follow on. After three crashes in a row, each within a minute, the job ends with the old error. A lost machine is no crash.
+At first that was done for `Tuner.fit` too, so the calls before it were made twice.
 
-Cost: `tune.run`, and a run of Train that has no name, start from the beginning.
+Tests: the `submitted_tune_*.py` in `tests/bugs/commands`, and two in `tests/ray_libraries/test_other_libraries.py`.
+
+Cost: a search that had ended is loaded again by each replay, and its callbacks do not hear of its trials again. `tune.run`, and a run
+of Train that has no name, start from the beginning.
 
 ## Still open
 
-What the script did before its run is done again, calls included: `tests/bugs/commands/submitted_tune_script_repeats_calls.py`.
-Its successor is a new job, with no history. To replay as far as the run and then go on, a step would have to drop the rest of its
-history, which only grows. Running the search in an actor of its own would keep its callbacks from the script's variables.
+A script that is started afresh does again what it did before its run, calls included. That is so for `tune.run` and Train, and for a
+script that has threads of its own, or a file open for writing other than to append, when it calls `Tuner.fit`:
+`tests/bugs/commands/submitted_tune_script_with_open_file_repeats_calls.py`. Replaying such a script was tried. What a callback
+had written to its file was then overwritten, since the replay's place in the file took no account of it.

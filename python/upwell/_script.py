@@ -21,13 +21,15 @@ from typing import IO, TYPE_CHECKING, Any, NoReturn
 import upwell
 from upwell._decorator import remote
 from upwell._errors import user_traceback
-from upwell._native import Recorder
+from upwell._native import Performer, Recorder
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._script_output import Output
 from upwell.util.placement_group import _remove_libraries_groups
 
 if TYPE_CHECKING:
+    from collections.abc import Iterator
+
     from upwell._native import ObjectRef, Run
 
 _SIGNALLED = 128
@@ -36,6 +38,8 @@ _BRIEF_LIFE_S = 60
 _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
 _UNREPLAYABLE = site_of(__name__, "unreplayable")
+_OUTSIDE = site_of(__name__, "outside")
+_RESUMED = "The script has lost its process. Its search goes on from its checkpoints, as after Tuner.restore()."
 
 
 def submit(path: str, source: str, argv: list[str], brief_lives: int = 0) -> ObjectRef[Any]:
@@ -92,9 +96,40 @@ class Script:
         gc.unfreeze()
         self.end(status, is_orderly=True)
 
+    @contextlib.contextmanager
+    def outside_history(self) -> Iterator[None]:
+        """For a run of Tune, which has its own recovery. A replay does it live, and then goes on replaying.
+
+        It has no effect if the script has threads of its own, or a file that it is writing from the start. Their turns,
+        and its place in that file, would depend on what the run did.
+        """
+        # `upwell submit` has no use for a worker's modules.
+        from upwell._worker.checkpoints.contents import NO_STEP
+        from upwell._worker.inputs.handles import has_placed_writer
+
+        assert process.actor is not None
+        run, performer, past = thread.run, Performer(self._session), recall(_OUTSIDE)
+        if run is None or not (
+            past[0] if past else record(_OUTSIDE, not (process.actor.background or has_placed_writer()))
+        ):
+            yield
+            return
+        upwell.put(None)  # That goes to the log with it, as do the inputs that have led here.
+        thread.run = None  # So no savepoint is taken meanwhile.
+        performer.act_for(NO_STEP)
+        try:
+            if past:
+                self._session.warn_once(self.driver, "resumed", _RESUMED)
+                _remove_libraries_groups()
+            yield
+        finally:
+            performer.act_for(run.id)
+            thread.run = run
+
     def note_unreplayable(self) -> None:
         """So that a later attempt need not run as far as this to find that out."""
-        record(_UNREPLAYABLE, True)
+        if Recorder.is_recording():
+            record(_UNREPLAYABLE, True)
 
     def start_afresh(self) -> None:
         """For a replay that cannot go on. The job passes to a new script, and this one ends, as do its actors.

@@ -4,6 +4,8 @@ import os
 import textwrap
 from unittest import mock
 
+import pytest
+
 from benchmarks.ray_libraries.running import variables
 from support import run_upwell
 from upwell._as_ray.installed import NEWEST
@@ -119,7 +121,8 @@ def test_a_trial_that_asks_for_more_than_it_reserved_is_told_so(tmp_path):
     run(source, tmp_path)
 
 
-def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_cluster, tmp_path):
+@pytest.mark.parametrize("mode", ["a", "w"], ids=["replayed", "started afresh"])
+def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_cluster, tmp_path, mode):
     source = f"""
         import os
 
@@ -129,6 +132,7 @@ def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_
             def on_trial_result(self, **_info):
                 os.kill(os.getpid(), 9)
 
+        log = open({str(tmp_path / "log")!r}, {mode!r})
         settings = tune.RunConfig(storage_path={str(tmp_path)!r}, callbacks=[Crash()])
         tune.Tuner(lambda config: {{"score": 1}}, run_config=settings).fit()
     """

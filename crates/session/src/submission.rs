@@ -159,7 +159,11 @@ impl Operation for Confirmation {
 impl<I: RecordedInputs> Session<I> {
     /// The program on whose behalf the thread submits.
     pub fn program_for(&self, context: Context) -> Program {
-        self.program_of(self.work.member(context).map(|(step, _)| step).or_else(|| self.work.acting_for(context.step)))
+        let step = self.work.member(context).map(|(step, _)| step).or_else(|| self.work.acting_for(context.step));
+        // What an actor keeps out of its history is still part of the program that has called it.
+        let call = step.or_else(|| self.work.acting_for(None)).filter(|_| self.work.program_ahead.is_none());
+        let program = self.program_of(step);
+        Program { driver: call.map_or(program.driver, |call| call.driver), ..program }
     }
 
     /// The program that a step's submissions are part of, or with `None` those of this process.

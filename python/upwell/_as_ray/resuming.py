@@ -1,4 +1,4 @@
-"""Has a submitted script that is started afresh go on with the runs of Tune that it had begun.
+"""Has a submitted script that is run again go on with the runs of Tune that it had begun.
 
 A job lists its runs in one file in their storage. A run that some other job left under the same name is not resumed.
 """
@@ -27,9 +27,12 @@ def install(tuner_class: Any) -> None:
 
     @functools.wraps(fit_for_real)
     def fit(tuner: Any) -> Any:
-        if process.script and not tuner._is_restored:
-            _resume_or_list(tuner, process.script.driver)
-        return fit_for_real(tuner)
+        if not (script := process.script):
+            return fit_for_real(tuner)
+        with script.outside_history():
+            if not tuner._is_restored:
+                _resume_or_list(tuner, script.driver)
+            return fit_for_real(tuner)
 
     tuner_class.fit = fit
 

@@ -66,6 +66,11 @@ def find(descriptor: Any) -> Handle | None:
     return None
 
 
+def has_placed_writer() -> bool:
+    """Whether a file is open for writing, and not just for appending."""
+    return any(it._is_writable and not it._flags & os.O_APPEND for it in map(find, list(by_descriptor)) if it)
+
+
 def placeholder(size_bytes: int = 0) -> int:
     descriptor = os.memfd_create("replayed")
     ftruncate(descriptor, size_bytes)
