@@ -5,13 +5,14 @@ or ran its calls again. The file was never written.
 
 **Cause.** The actor was buried at once, and the hook was run only if a worker happened to be idle.
 
-**Fix.** Such an actor is first marked as dismissed, in the log. That frees its name and turns new calls away. It is recovered
-like any other, and buried when a worker has all of its state and is told to run the hooks.
+**Fix.** Such an actor is first marked as dismissed, in the log. That frees its name and turns new calls away. Its hooks are added to its
+log as one last call. So it is recovered like any other actor, even in the middle of them, and what they have done is not done twice. It is buried once
+that call has ended, or has run for 30 s.
 
-**Tests.** `tests/bugs/extras/shutdown_hook_is_skipped.py`, `shutdown_hook_is_skipped_in_a_replay.py`.
+At first it was buried as soon as a worker had its state, and the hooks ran afterwards. A node that died during them lost the rows.
 
-**Cost.** One more record for each actor that has a hook. Format: `Actor::is_dismissed` and `Record::Farewell`.
+**Tests.** `tests/bugs/extras/shutdown_hook_is_skipped.py`, `shutdown_hook_is_skipped_in_a_replay.py`, `shutdown_hook_dies_with_its_node.py`.
 
-Still open: a node that dies while the hook itself is running does not have it run again. An actor that is still recovering
-when its driver's program is over is ended without it. `tests/bugs/extras/shutdown_hook_dies_with_its_node.py` shows the first. To fix
-it, the burial would have to follow the hook, and the hook be a step with a history.
+**Cost.** One more record and one more call for each actor that has a hook. Format: `Actor::is_dismissed` and `Record::Farewell`.
+
+A private node ends with its driver, and waits for no hook. Wait for `__ray_terminate__` before the script ends.

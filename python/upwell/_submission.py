@@ -44,7 +44,7 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
 
 def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, Any]]:
     try:
-        call = loads(payload)
+        call: Any = loads(payload) if payload else ()  # The engine itself calls an actor's hooks.
         if type(call) is tuple:
             for value in call:  # For a few arguments, a loop takes a third of the time of a `map`.
                 if type(value) is FunctionType and process.actor:

@@ -18,7 +18,7 @@ pub struct Extras {
     pub max_restarts: Option<u32>,
     /// How often a call, or each call of an actor, is begun again after its worker has died in it.
     pub max_call_retries: Option<u32>,
-    /// When the actor's last handle goes, its worker is given time to clean up.
+    /// When the actor's last handle goes, it is given [one more step](TaskId::farewell) to clean up in.
     pub says_farewell: bool,
     /// An actor that has no history, no checkpoints and no finished calls. Any loss of its process, with or without its
     /// machine, uses up a restart, which runs only its constructor.

@@ -127,6 +127,7 @@ object! {
     BlobId, BLOB_INDEX
 }
 
+const FAREWELL_BIT: u64 = 1 << 63;
 const ACTOR_INDEX: u32 = u32::MAX;
 const BLOB_INDEX: u32 = u32::MAX - 1;
 const COMPLETION_INDEX: u32 = u32::MAX - 2;
@@ -151,6 +152,15 @@ impl TaskId {
 
     pub fn blob(self) -> BlobId {
         BlobId { task: self }
+    }
+
+    /// The last step of this actor, which runs its hooks. No caller has made it, and none awaits it.
+    pub fn farewell(self) -> TaskId {
+        TaskId { position: self.position | FAREWELL_BIT, ..self }
+    }
+
+    pub fn is_farewell(self) -> bool {
+        self.position & FAREWELL_BIT != 0
     }
 
     /// An object that is sealed when this call finishes. It exists only if something must wait for that.

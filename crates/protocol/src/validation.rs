@@ -37,7 +37,7 @@ impl Request {
         // A worker's other requests are about a step or an actor, and are ignored unless the session has that.
         let is_a_workers = matches!(self.op, Op::Retire | Op::Follow(_) | Op::Outdated);
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
-        let own = |id: TaskId| require(id.caller == caller && id.position < u64::MAX, Invalid::ForeignId(id));
+        let own = |id: TaskId| require(id.caller == caller && !id.is_farewell(), Invalid::ForeignId(id));
         match &self.op {
             Op::Submit { spec, .. } => own(spec.id).and_then(|()| spec.validate())?,
             Op::Put { id, .. } => own(*id)?,

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import inspect
 import signal
 import threading
 import traceback
@@ -23,6 +24,7 @@ from upwell._worker.checkpoints.replies import Watch
 from upwell._worker.inputs import made, queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
+from upwell._worker.performance import complete
 from upwell._worker.snapshots import open_files
 from upwell._worker.snapshots.marks import Marks, Midway
 from upwell.exceptions import ActorUnavailableError
@@ -35,6 +37,8 @@ if TYPE_CHECKING:
     from upwell._worker.overlap.background import Background
     from upwell._worker.overlap.calls import Overlap, Stage
 
+_HOOKS = "shutdown hooks"
+"""What the engine calls once an actor's last handle has gone."""
 _HINTS = "__upwell_save__", "__upwell_stateless__"
 """A class that has one of these has been written to be pickled."""
 _IMAGE_BYTES = 8 << 20
@@ -52,7 +56,7 @@ class HostedActor:
     """Every reply may need a checkpoint, and a pickle is far quicker."""
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
-    is_replying = False
+    is_replying = has_begun_hooks = False
     _has_replayed = _has_unwatched_database = _has_named_cost = False
 
     def __init__(
@@ -140,20 +144,34 @@ class HostedActor:
         return hasattr(self, "settings") and not self.settings.restarts_after_exit
 
     def clean_up(self) -> None:
-        """Runs the hooks of an actor that ends in good order."""
+        """For an actor that ends in good order. One whose last handle has gone has run its hooks as a call."""
         self._cleaning.acquire()  # For good: any other thread that comes here waits for the process to end.
         if self.background and not self.overlap:
             self.background.end_order()  # The hook may wait for its threads.
-        try:
-            hook = getattr(self._instance, "__ray_shutdown__", lambda: None)
-            self.overlap.run_alone(None, hook) if self.overlap else hook()
-        except Exception:
-            traceback.print_exc()
-        with contextlib.suppress(Exception):  # Frames and cycles may still refer to the instance.
-            self._instance.__del__()
+        if not self.has_begun_hooks:
+            self.overlap.run_alone(None, self._run_hooks) if self.overlap else self._run_hooks()
         atexit._run_exitfuncs()
 
+    def _run_hooks(self) -> Any:
+        """Returns a coroutine if the actor is async."""
+
+        async def run_hooks() -> None:
+            try:
+                returned = getattr(self._instance, "__ray_shutdown__", lambda: None)()
+                if is_on_loop and inspect.iscoroutine(returned):
+                    await returned
+            except Exception:
+                traceback.print_exc()
+            with contextlib.suppress(Exception):  # Frames and cycles may still refer to the instance.
+                self._instance.__del__()
+
+        self.has_begun_hooks = True
+        is_on_loop = self.overlap and self.settings.concurrency and self.settings.concurrency.is_async
+        return run_hooks() if is_on_loop else complete(run_hooks())
+
     def method(self, name: str) -> Callable[..., Any]:
+        if name == _HOOKS:
+            return self._run_hooks
         if self._must_report_restart and name != "__ray_terminate__":
             self._must_report_restart = False
             raise ActorUnavailableError(f"The actor {self.cls.__name__} has started again from its constructor.")
@@ -242,7 +260,7 @@ class HostedActor:
     def save_for_reply(self) -> Outgoing | None:
         """For a call that could not be replayed. An image has been kept by the time that this returns."""
         run = thread.run
-        if self.uses_pickles() or self.settings.keeps_no_history:
+        if self.uses_pickles() or self.settings.keeps_no_history or self.has_begun_hooks:
             checkpoint = self.save()
             if self.uses_pickles() or self.settings.keeps_no_history:
                 return checkpoint
@@ -258,7 +276,7 @@ class HostedActor:
         return None if self.settings.checkpoint == "snapshot" else self.save()
 
     def save(self) -> Outgoing | None:
-        if self.settings.keeps_no_history:
+        if self.settings.keeps_no_history or self.has_begun_hooks:
             self.inputs.is_saveable = False
             return None
         if self.overlap and not self.overlap.await_lull():

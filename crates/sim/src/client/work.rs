@@ -57,6 +57,18 @@ impl Work {
     pub fn obey(&mut self, order: Order, life: Life, cx: &mut Context) {
         match order {
             _ if self.is_giving_way => {}
+            // Now and then its hook hangs.
+            Order::Run(run, _) if run.spec.id.is_farewell() && cx.rng.percent(10) => self.is_giving_way = true,
+            Order::Run(run, _) if run.spec.id.is_farewell() => {
+                let finish = Finish {
+                    results: Vec::new(),
+                    digest: Default::default(),
+                    checkpoint: None,
+                    took_us: 0,
+                    work_us: 0,
+                };
+                self.caller.session.finish(cx.now(), run.spec.id, finish, Vec::new());
+            }
             Order::Run(run, _) if let Some(midway) = self.midway.take_if(|it| it.spec.id == run.spec.id) => {
                 self.begin(Run { spec: midway.spec.into(), ..run }, Err(midway.frame), life, cx)
             }

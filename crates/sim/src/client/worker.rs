@@ -121,7 +121,7 @@ impl Worker {
             return false;
         }
         match session.take_order(cx.now()) {
-            // Or else its hook hangs.
+            // Or else its exit hangs.
             Some(Order::Farewell) if cx.rng.percent(70) => self.crash(cx),
             Some(Order::Farewell) | None => {}
             Some(order) => work.obey(order, self.life, cx),

@@ -16,7 +16,7 @@ pub struct Actor {
     /// Its checkpoint is an image of its process.
     pub is_image: bool,
     pub death: Option<Failure>,
-    /// Its last handle has gone. It lives on only until a worker has its state, and can run its hooks.
+    /// Its last handle has gone. It lives on only until a worker has run its hooks.
     pub is_dismissed: bool,
     /// How often it has lost its worker or its machine. Only watchers read this.
     pub restarts: u32,

@@ -195,6 +195,9 @@ impl Delivery<'_> {
 
     /// Ends a submission of this shard's, giving up the holds that it had on its results and on its actor.
     pub fn seal_results(&mut self, task: TaskId, results: impl IntoIterator<Item = (Marks, Value)>, from: ShardId) {
+        if task.is_farewell() {
+            return;
+        }
         self.effects.extend(self.tables.expectations.leg(task).map(|_| Effect::Returned(task)));
         if !loss::accept_results(self.tables, task) {
             return;

@@ -22,13 +22,15 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
     };
     let state = job.actor.as_ref().expect("it is an actor");
     match (errand, state.death.clone()) {
+        // Its hooks have had a handle to it.
+        (Errand::End, None) if state.is_dismissed => {}
         (Errand::End, death) => {
             let says_farewell = state.spec.extras.as_ref().is_some_and(|extras| extras.says_farewell);
             if !says_farewell || death.is_some() || !job.has_state() {
                 return end(d, actor);
             }
-            let state = job.actor.as_mut().expect("it is an actor");
-            state.is_dismissed = true;
+            job.dismiss(d.lsn);
+            let state = job.actor.as_ref().expect("it is an actor");
             if let Some(key) = state.options().name.as_ref().map(|name| name.key.clone()) {
                 d.send(actor.task.owner(), Letter::Ended { actor, key, killer: None });
             }
@@ -67,7 +69,7 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
     }
 }
 
-/// A dismissed actor's worker is ready to run its hooks.
+/// A dismissed actor's worker has run its hooks.
 pub(super) fn bid_farewell(d: &mut Delivery, actor: ActorId) {
     d.effects.push(Effect::Dismissed(actor.task));
     end(d, actor);

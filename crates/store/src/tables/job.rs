@@ -282,6 +282,16 @@ impl Job {
         actor.accept(call, |spec| self.steps.push_back(Step::new(spec, lsn)));
     }
 
+    /// Its last handle has gone. Its hooks are a step like any other, so they are run to their end, and take effect once.
+    pub(super) fn dismiss(&mut self, lsn: Lsn) {
+        let actor = self.actor.as_mut().expect("only actors have handles");
+        actor.is_dismissed = true;
+        let (id, label) = (actor.spec.id, "shutdown hooks".into());
+        let kind = Kind::Call(id.actor());
+        let spec = Spec { id: id.farewell(), kind, label, returns: 0, extras: None, ..actor.spec.clone() };
+        self.steps.push_back(Step::new(spec.into(), lsn));
+    }
+
     /// Replaces the steps before `index`, and that much of the background, with `state`.
     /// Returns the holds that are no longer needed.
     pub(super) fn checkpoint(&mut self, index: u64, background: Extent, state: Value, is_image: bool) -> Vec<ObjectId> {

@@ -136,7 +136,7 @@ pub enum Record {
         job: TaskId,
         node: Peer,
     },
-    /// A dismissed actor's worker has all of its state, and is to run its hooks.
+    /// A dismissed actor's worker has run its hooks, and is to exit.
     Farewell(ActorId),
     /// The job's process has no handle to these actors left, so the steps that have ended `before` that one, and those
     /// `running`, let go. Values may be listed too: see [`super::abandonment`].

@@ -73,6 +73,8 @@ pub(crate) struct Host {
     /// It is to leave because it is idle and its driver is absent.
     pub is_suspending: bool,
     pub keeps_no_history: bool,
+    /// Its worker is running its hooks, and has until then.
+    pub farewell_by: Option<Time>,
     pub vitals: Vitals,
 }
 
@@ -134,6 +136,7 @@ impl Host {
             is_leaving: false,
             is_suspending: false,
             keeps_no_history: false,
+            farewell_by: None,
             vitals: Vitals::default(),
         }
     }
@@ -213,7 +216,7 @@ impl Host {
         self.in_flight.front().copied().filter(|step| !self.is_restoring && !is_behind_checkpoint(step))
     }
 
-    /// Whether its last handle has gone, and the worker has all of its state.
+    /// Whether its last handle has gone, and the worker has run its hooks.
     pub fn is_due_for_farewell(&self, ledger: &Ledger) -> bool {
         let is_idle = self.in_flight.is_empty() && !self.stalled && !self.is_being_replaced();
         is_idle

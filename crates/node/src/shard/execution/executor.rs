@@ -12,6 +12,7 @@ use super::attempt::Attempt;
 use super::blame::{Blame, Testimony};
 use super::checkpoints::{Drafts, Effort, Pacer, fallbacks};
 use super::divergence::Replay;
+use super::interruptions::FAREWELL_TIMEOUT;
 use super::lateness::{self, Lateness};
 use super::lines::Lines;
 use super::matcher::Matcher;
@@ -370,6 +371,15 @@ impl Executor {
         let host = self.hosts.get_mut(&actor).expect("running a step removes no host");
         if host.is_due_for_farewell(ledger) {
             return ledger.commit(cx, Record::Farewell(actor.actor()));
+        }
+        let running = host.running().and_then(|step| ledger.tables().step(step));
+        if running.is_some_and(|step| step.spec.id.is_farewell()) {
+            let by = *host.farewell_by.get_or_insert(cx.now + FAREWELL_TIMEOUT);
+            if by <= cx.now {
+                let (class, reason) = ("an actor".into(), "its hooks took too long".into());
+                return ledger.commit(cx, Record::Fail { job: actor, failure: Failure::ActorDied { class, reason } });
+            }
+            self.alarms.insert((by, actor));
         }
         host.read_ahead(cx, ledger);
         if (host.stalled || host.in_flight.len() > 1)

@@ -10,8 +10,8 @@ use super::executor::Executor;
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
-/// How long an actor whose last handle has gone may take to clean up.
-const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long an actor whose last handle has gone may take over its hooks, and then its worker over its exit.
+pub(super) const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A link is brief, so one that runs for this long when it is run again cannot have had a result before.
 const HANG_PATIENCE: Duration = Duration::from_secs(30);
 
