@@ -13,6 +13,7 @@ from types import FrameType
 from typing import Any
 
 from upwell._native import ClockReader, Recorder
+from upwell._process import thread
 from upwell._worker.inputs import sites
 from upwell._worker.inputs.sites import Author
 
@@ -32,6 +33,8 @@ _NS_PER_S = 1_000_000_000
 
 sleep_instead: Callable[[float], bool] | None = None
 """Set by whoever schedules an actor's threads. It returns whether it has seen to the sleep."""
+slept_s = 0.0
+"""By this process's steps in all. A replay takes that long too."""
 
 
 def install() -> None:
@@ -140,7 +143,9 @@ def _watch_sleep() -> None:
     real = time.sleep
 
     def sleep(seconds: float, /) -> None:
+        global slept_s
         if not (sleep_instead and sleep_instead(seconds)):
             real(seconds)
+            slept_s += seconds if thread.run else 0
 
     sites.replace(time, "sleep", sleep)

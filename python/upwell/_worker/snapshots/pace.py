@@ -7,6 +7,7 @@ import os
 import time
 from pathlib import Path
 
+from upwell._worker.inputs import clocks
 from upwell._worker.snapshots.memory import resident_bytes
 
 VARIABLE = "UPWELL_SNAPSHOT_INTERVAL_S"
@@ -45,7 +46,7 @@ def _queued_s() -> float:
 
 class Pace:
     def __init__(self) -> None:
-        self._cpu_s, self._at_s = 0.0, time.monotonic()
+        self._cpu_s, self._slept_s, self._at_s = 0.0, clocks.slept_s, time.monotonic()
         self._interval_s: float | None = None
         self._owed_s = 0.0
         self._queued_before_s: float | None = None
@@ -55,13 +56,15 @@ class Pace:
     def restart(self) -> None:
         """A replay would now begin here."""
         self._cpu_s, self._at_s, self._queued_before_s = time.process_time(), time.monotonic(), None
+        self._slept_s = clocks.slept_s
 
     def is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool = False) -> bool:
         waited_s = time.monotonic() - self._at_s
         if (chosen_s := chosen_interval_s()) is not None:
             return waited_s >= chosen_s
         idle_s = waited_s if is_pressing else waited_s / _IDLE_DISCOUNT if has_history else 0
-        work_s = max(time.process_time() - self._cpu_s, idle_s)
+        slept_s = clocks.slept_s - self._slept_s if has_history else 0
+        work_s = max(time.process_time() - self._cpu_s + slept_s, idle_s)
         if self._interval_s is not None:
             return work_s >= self._interval_s
         # On a crowded machine a replay would queue for a core as well.
