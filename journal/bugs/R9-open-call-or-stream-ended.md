@@ -9,5 +9,9 @@ from one site: the re-run's are taken for those that were saved, and the driver 
 
 **Tests.** `tests/bugs/reruns/open_call_that_differs_kills_actor.py` and `stream_that_differs_is_cut_off.py`, `tests/test_generators.py`, and the simulator's half-read stream.
 
-Still open: a stream whose values rest on something unrecorded may begin with one run's and end with another's. If it is their order that differs, some come twice
-and others never, with a warning (`stream_mixes_two_orders.py`).
+**Another order.** If the re-run yielded the same items in another order, some came twice and others never. A job now keeps eight bytes of the digest of each of its
+last 4,096 items. The worker holds back what falls in a saved item's place without being one, and yields that when the saved one comes late (`_worker/items.py`).
+It gives up if a value recurs, or at 256 MB. The tests are `stream_mixes_two_orders.py` and `test_a_stream_has_each_item_once_in_whatever_order_a_rerun_yields`.
+
+Still open: a stream whose *values* rest on something unrecorded begins with one run's and ends with another's, with a warning (`stream_mixes_two_runs.py`). The first run's later
+items died with it, so the only other choice is to end the stream, which `on_divergence="fail"` does. The chaos checker demands the warning.

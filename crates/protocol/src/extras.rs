@@ -42,7 +42,11 @@ pub struct Yield {
     pub item: Option<Value>,
     /// Of all this run's items, this one included. A re-run is checked against it.
     pub digest: Digest,
+    pub fingerprint: Fingerprint,
 }
+
+/// The first bytes of one item's digest, by which a re-run knows it in any place.
+pub type Fingerprint = [u8; 8];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cancel {

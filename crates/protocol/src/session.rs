@@ -429,6 +429,8 @@ pub enum Reply {
         has_history: bool,
         /// How many items its stream has.
         yielded: u32,
+        /// The next of those, with their indices, unless they are too many.
+        items: Vec<(u32, crate::Fingerprint)>,
     },
     /// Goes ahead of the answer to the request with which the step's replay used up its history, or gave up on it.
     CaughtUp {

@@ -72,6 +72,11 @@ impl Performer {
         Ok(PyBytes::new(py, &self.client().yield_item(&session.host(py), index, item.as_ref(), so_far).or_raise()?.0))
     }
 
+    fn take_saved_items<'py>(&self, py: Python<'py>, step: StepId) -> PyResult<Vec<(u32, Bound<'py, PyBytes>)>> {
+        let items = self.client().take_saved_items(task_of(step)).or_raise()?;
+        Ok(items.iter().map(|(index, fingerprint)| (*index, PyBytes::new(py, fingerprint))).collect())
+    }
+
     fn receipt(&self, step: StepId, index: u32) -> PyResult<ObjectRef> {
         self.client().receipt(task_of(step), index).map(ObjectRef).or_raise()
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use upwell_protocol::session::{Branch, Op, Request};
-use upwell_protocol::{BlobId, Body, Failure, ObjectId, TaskId, Value};
+use upwell_protocol::{BlobId, Body, Failure, Fingerprint, ObjectId, TaskId, Value};
 
 #[derive(Debug)]
 pub enum Output {
@@ -80,7 +80,15 @@ pub enum Fault {
 pub trait RecordedInputs: Default {
     fn become_actor(&mut self, _is_concurrent: bool) {}
 
-    fn handle_replay(&mut self, _step: TaskId, _past: &[u8], _has_history: bool, _yielded: u32) {}
+    fn handle_replay(
+        &mut self,
+        _step: TaskId,
+        _past: &[u8],
+        _has_history: bool,
+        _yielded: u32,
+        _items: Vec<(u32, Fingerprint)>,
+    ) {
+    }
 
     fn handle_caught_up(&mut self, _step: TaskId, _has_diverged: bool) {}
 

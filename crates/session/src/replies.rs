@@ -33,8 +33,8 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Crowded => self.stride.is_crowded = true,
             Reply::Previews(previews) => self.readiness.handle_previews(previews),
             Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
-            Reply::Replay { task, inputs, has_history, yielded } => {
-                self.inputs.handle_replay(task, &inputs, has_history, yielded)
+            Reply::Replay { task, inputs, has_history, yielded, items } => {
+                self.inputs.handle_replay(task, &inputs, has_history, yielded, items)
             }
             Reply::CaughtUp { task, has_diverged } => self.inputs.handle_caught_up(task, has_diverged),
             Reply::Differed => self.inputs.handle_difference(),

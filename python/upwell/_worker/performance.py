@@ -17,6 +17,7 @@ from upwell._process import process
 from upwell._serialization import detached, dumps
 from upwell._submission import unpack
 from upwell._worker import failures
+from upwell._worker.items import SavedItems
 from upwell._worker.results import FAILED, results_of
 from upwell.exceptions import TaskCancelledError
 
@@ -122,8 +123,12 @@ class Performance:
 
     async def _stream(self, items: _Items) -> list[Outgoing | Failure]:
         count, so_far, backpressure = 0, None, self.manner.backpressure
+        saved = SavedItems()
         while item := await items.take():
-            so_far = self._performer.yield_item(count, item, so_far)
+            # At any item, since this may be a savepoint that has just been restored.
+            if news := self._performer.take_saved_items(self._id):
+                saved.expect(news, count)
+            so_far = self._performer.yield_item(count, saved.exchange(item, count), so_far)
             count += 1
             if self._stops_here(items):
                 return [dumps(None)]

@@ -1,4 +1,4 @@
-# Bug R9: open.
+# Bug R9: fixed.
 """A generator task yields 60 numbers in an order that a C library drew. After a node kill its reader has half of one
 order and half of another, and so some numbers twice. It should have each once."""
 

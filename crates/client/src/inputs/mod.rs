@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use upwell_protocol::session::{Branch, Op};
-use upwell_protocol::{Map, TaskId, codec};
+use upwell_protocol::{Fingerprint, Map, TaskId, codec};
 use upwell_session::{RecordedInputs, Staged};
 
 use self::contents::Contents;
@@ -52,6 +52,7 @@ struct StepInputs {
     /// How much of what it did before it has yet to do again.
     has_history: bool,
     yielded: u32,
+    saved_items: Vec<(u32, Fingerprint)>,
     /// It will not do all of that again.
     has_diverged: bool,
     is_listed: bool,
@@ -83,9 +84,17 @@ impl RecordedInputs for Inputs {
         (self.is_actor, self.is_concurrent) = (true, is_concurrent);
     }
 
-    fn handle_replay(&mut self, step: TaskId, past: &[u8], has_history: bool, yielded: u32) {
+    fn handle_replay(
+        &mut self,
+        step: TaskId,
+        past: &[u8],
+        has_history: bool,
+        yielded: u32,
+        items: Vec<(u32, Fingerprint)>,
+    ) {
         let inputs = self.steps.entry(step).or_default();
         inputs.tape.add_past(past);
+        inputs.saved_items.extend(items);
         (inputs.has_history, inputs.yielded) = (has_history, yielded);
         inputs.outputs = (!self.is_concurrent).then_some(inputs.outputs.unwrap_or(0));
     }
@@ -150,6 +159,10 @@ impl RecordedInputs for Inputs {
 }
 
 impl Inputs {
+    pub fn take_saved_items(&mut self, step: TaskId) -> Vec<(u32, Fingerprint)> {
+        self.steps.get_mut(&step).map(|inputs| std::mem::take(&mut inputs.saved_items)).unwrap_or_default()
+    }
+
     /// For a savepoint. `None` while the step has yet to get past all that it did before.
     pub fn place_of(&mut self, step: TaskId) -> Option<Vec<u8>> {
         let inputs = self.open(step);

@@ -2,7 +2,7 @@
 
 use upwell_protocol::session::Op;
 use upwell_protocol::watch::Remark;
-use upwell_protocol::{CallerId, Digest, TaskId, Yield};
+use upwell_protocol::{CallerId, Digest, Fingerprint, TaskId, Yield};
 use upwell_session::{Context, Urgency};
 
 use super::nudge;
@@ -56,10 +56,16 @@ impl Performer<'_> {
         let own = item.map(|item| author.digest(host, item)).unwrap_or_default();
         let item = item.map(|item| author.stage(host, item, || own, &mut blobs)).transpose()?;
         let digest = Hash::from(so_far).then(own).into();
+        let fingerprint = *own.0.first_chunk().expect("a digest is longer");
         let mut state = author.exchange.wait(host, Want::Room, None)?;
-        state.speak().send(Some(step), false, Op::Yield(Yield { index, item, digest }), blobs);
+        state.speak().send(Some(step), false, Op::Yield(Yield { index, item, digest, fingerprint }), blobs);
         state.session.write(Urgency::Soon);
         Ok(digest)
+    }
+
+    /// What the step's stream was given by earlier attempts, as far as this one has not been told.
+    pub fn take_saved_items(self, step: TaskId) -> Result<Vec<(u32, Fingerprint)>, Error> {
+        Ok(self.0.author.exchange.open()?.session.inputs.take_saved_items(step))
     }
 
     /// The lease holds it, since a job that moved with it could reach the owner before the item that it is for.

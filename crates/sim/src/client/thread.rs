@@ -415,7 +415,8 @@ impl Thread {
         let item = Some(caller.pack(&datum, Vec::from_iter(inner), large, cx));
         self.yielded.push(datum);
         cx.oracle.yielded(step, &self.yielded);
-        let (op, blobs) = (Op::Yield(Yield { index, item, digest: digest_of(&self.yielded) }), caller.take_blobs());
+        let yielded = Yield { index, item, digest: digest_of(&self.yielded), fingerprint: Default::default() };
+        let (op, blobs) = (Op::Yield(yielded), caller.take_blobs());
         caller.session.send(Some(step), false, op, blobs);
         caller.session.write(Urgency::Soon);
         if cx.library[self.function].extras.stream == Some(Flow::Paced) {

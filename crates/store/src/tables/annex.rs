@@ -1,9 +1,9 @@
 //! What only a few jobs have to remember. The rest carry an empty pointer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Cancel, Digest};
+use upwell_protocol::{Cancel, Digest, Fingerprint};
 
 use super::background::Background;
 use super::crashes::Deaths;
@@ -29,10 +29,12 @@ pub struct Annex {
 }
 
 /// What all the attempts at a step have yielded between them.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Yielded {
     pub count: u32,
     pub digest: Digest,
+    /// Of the latest items.
+    pub recent: VecDeque<Fingerprint>,
     /// A re-run yielded something else, so the stream has been ended.
     pub is_broken: bool,
 }

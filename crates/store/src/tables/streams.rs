@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{BlobId, CallerId, Cancel, Failure, Flow, ObjectId, Spec, TaskId, Value, Yield};
+use upwell_protocol::{
+    BlobId, CallerId, Cancel, Digest, Failure, Fingerprint, Flow, ObjectId, Spec, TaskId, Value, Yield,
+};
 
 use super::annex::Yielded;
 use super::delivery::Delivery;
@@ -14,6 +16,9 @@ use super::job::{Job, StepId};
 use super::objects::{Custody, Marks};
 use super::record::Letter;
 use super::{Tables, cancel};
+
+/// A re-run that has more items than this to repeat is matched with them by position alone.
+const MAX_RECENT_ITEMS: usize = 4096;
 
 /// At the owner, until its end has come. It holds the link that is to be sealed next, and every receipt.
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,9 +51,32 @@ impl Stream {
     }
 }
 
+#[derive(Default)]
+struct Standing {
+    count: u32,
+    digest: Digest,
+    is_broken: bool,
+}
+
+impl Standing {
+    fn of(job: &Job, step: u64) -> Self {
+        let standing = |&Yielded { count, digest, is_broken, .. }: &Yielded| Standing { count, digest, is_broken };
+        job.annex.as_ref().and_then(|annex| annex.yielded.get(&step)).map(standing).unwrap_or_default()
+    }
+}
+
+impl Job {
+    /// So many of the step's last items, with their indices, or none if they are not all known.
+    pub fn last_items(&self, step: u64, wanted: u32) -> Vec<(u32, Fingerprint)> {
+        let Some(so_far) = self.annex.as_ref().and_then(|annex| annex.yielded.get(&step)) else { return Vec::new() };
+        let Some(older) = so_far.recent.len().checked_sub(wanted as usize) else { return Vec::new() };
+        (so_far.count - wanted..).zip(so_far.recent.iter().skip(older).copied()).collect()
+    }
+}
+
 /// Whether recording this would do anything. Of the items that a re-run repeats, only the last is compared.
 pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
-    let so_far = job.annex.as_ref().and_then(|annex| annex.yielded.get(&step).copied()).unwrap_or_default();
+    let so_far = Standing::of(job, step);
     let is_open = job.is_open(step) && !so_far.is_broken;
     is_open
         && match yielded.item {
@@ -59,7 +87,7 @@ pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
 }
 
 /// Passes on a new item, or ends a stream whose re-run has not repeated it.
-pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest }: Yield) {
+pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest, fingerprint }: Yield) {
     let job = d.tables.jobs.named(id.job);
     let spec = job.step(id.index).expect("a running step is in its job").spec.clone();
     let program = job.spec().program_ahead();
@@ -67,6 +95,10 @@ pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest 
     match item.filter(|_| index == so_far.count) {
         Some(item) => {
             (so_far.count, so_far.digest) = (index + 1, digest);
+            if so_far.recent.len() == MAX_RECENT_ITEMS {
+                so_far.recent.pop_front();
+            }
+            so_far.recent.push_back(fingerprint);
             let blob = item.blob().map(|blob| blob.id);
             if let Some(blob) = blob {
                 d.tables.objects.admit_blob(blob, || Custody::Copied);
@@ -90,7 +122,7 @@ pub(super) fn finish(d: &mut Delivery, id: StepId) {
     let Some(spec) = d.tables.step(id).map(|step| step.spec.clone()).filter(|spec| spec.stream().is_some()) else {
         return;
     };
-    let Yielded { count, is_broken, .. } = so_far(d.tables, id);
+    let Standing { count, is_broken, .. } = so_far(d.tables, id);
     let failure = is_broken.then(|| Failure::StreamDiverged { function: spec.label.clone() });
     send(d, &spec, count, Piece::End(failure));
     let program = d.tables.jobs.named(id.job).spec().program_ahead();
@@ -104,9 +136,8 @@ pub(super) fn abandon(d: &mut Delivery, id: StepId) {
     }
 }
 
-fn so_far(tables: &Tables, id: StepId) -> Yielded {
-    let annex = tables.jobs.get(&id.job).and_then(|job| job.annex.as_ref());
-    annex.and_then(|annex| annex.yielded.get(&id.index).copied()).unwrap_or_default()
+fn so_far(tables: &Tables, id: StepId) -> Standing {
+    tables.jobs.get(&id.job).map(|job| Standing::of(job, id.index)).unwrap_or_default()
 }
 
 fn send(d: &mut Delivery, spec: &Spec, index: u32, piece: Piece) {

@@ -26,8 +26,10 @@ pub(crate) fn prepare_replay(cx: &mut Context, ledger: &Ledger, session: Session
         return;
     }
     let parts = step.inputs.chunks(INPUT_BYTES_PER_REPLY).map(Bytes::copy_from_slice);
+    let mut items = job.last_items(id.index, yielded);
     for inputs in parts.chain(step.inputs.is_empty().then(Bytes::new)) {
-        cx.reply(session, Reply::Replay { task: step.spec.id, inputs, has_history, yielded });
+        let items = std::mem::take(&mut items);
+        cx.reply(session, Reply::Replay { task: step.spec.id, inputs, has_history, yielded, items });
     }
 }
 
