@@ -141,6 +141,9 @@ DOCTORED = {
     "a task ran in the wrong environment": lambda run: run.shown.append(STAY | {"variable": None}),
     "two reads of a stream differ": lambda run: run.stream(run.items, run.items[::-1]),
     "an item is out of its place": lambda run: run.stream(run.items[::-1], run.items[::-1]),
+    "a stream mixed two runs in silence": lambda run: run.stream(
+        *[[{"value": item["value"] | {"run": index}} for index, item in enumerate(run.items)]] * 2
+    ),
     "a stream ended early": lambda run: run.stream(run.items[:1], run.items[:1]),
     "a cancellation was dropped": lambda run: run.op({"f": "cancel-tasks"}, result={"value": None}),
     "a cancelled call out of its place": lambda run: run.cancel_calls(["c 1 a 7", "c 0 a 7"]),

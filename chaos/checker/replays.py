@@ -16,6 +16,7 @@ def check(history: History) -> Iterator[Violation]:
         if op.asked["f"] in judges and op.outcome == "ok":
             yield from judges[op.asked["f"]](op)
     misled = {history.submissions[name].client for name in rollouts_that_differed(history)}
+    mixed = {op.client for op in history.ops if op.asked["f"] == "stream" and op.outcome == "ok" and has_mixed_runs(op)}
     for client, notes in history.notes.items():
         for warnings in (note["warnings"] for note in notes if note["is"] == "warned"):
             for key, text in warnings.items():
@@ -25,6 +26,12 @@ def check(history: History) -> Iterator[Violation]:
                     )
             if client in misled and "diverged:rollout" not in warnings:
                 yield Violation("replay", "a rollout differed in silence", client)
+            if client in mixed and "diverged:stream" not in warnings:
+                yield Violation("replay", "a stream mixed two runs in silence", client)
+
+
+def has_mixed_runs(stream: Op) -> bool:
+    return len({one["value"].get("run") for one in stream.answer.get("first", []) if "value" in one}) > 1
 
 
 def rollouts_that_differed(history: History) -> Iterator[str]:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from chaos.checker import check
 from chaos.checker.history import History
-from chaos.checker.replays import rollouts_that_differed
+from chaos.checker.replays import has_mixed_runs, rollouts_that_differed
 
 SHOWN_PER_RULE = 3
 SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-name", "outrun", "restart"}
@@ -61,8 +61,7 @@ def _reads_ahead(history: History):
 def _extras(history: History):
     for op in history.ops:
         if op.asked["f"] in SCENARIOS and op.outcome == "ok":
-            has_diverged = len({one.get("value", {}).get("run") for one in op.answer.get("first", [])}) > 1
-            yield "stream that diverged" if has_diverged else op.asked["f"]
+            yield "stream that diverged" if has_mixed_runs(op) else op.asked["f"]
 
 
 def _programs(history: History):
