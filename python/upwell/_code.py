@@ -15,9 +15,10 @@ from upwell._native import ObjectRef, digest
 from upwell._process import Attachment, Program, process
 from upwell._recording import unrecorded
 from upwell._serialization import VALUE_TAG, Pickler, loads, unpicklable
+from upwell._submission import has_handles
 
 if TYPE_CHECKING:
-    from upwell._native import Incoming, Outgoing
+    from upwell._native import Incoming
 
 _REMEMBERED_PROGRAMS = 16
 
@@ -27,6 +28,8 @@ class Code:
 
     _fingerprint: bytes | None = None
     _stored: dict[str, ObjectRef[Any]] | None = None
+    reaches_actors = False
+    """It has captured a handle, or looks one up. This is known once it has a ref."""
 
     def __init__(self, target: Any) -> None:
         self.target = target
@@ -41,6 +44,7 @@ class Code:
                 payload = _parcel(self.target, program)
             except Exception as error:
                 raise unpicklable(f"{name_of(self.target)}, or something that it refers to", error) from error
+            self.reaches_actors = has_handles(payload) or b"get_actor" in payload[2][0]
             ref = session.put_code(payload)
             self._stored = dict([*stored.items(), (program.token, ref)][-_REMEMBERED_PROGRAMS:])
         return ref
@@ -133,7 +137,7 @@ class Parcel(NamedTuple):
         return target, definitions
 
 
-def _parcel(target: Any, program: Program) -> Outgoing:
+def _parcel(target: Any, program: Program) -> Any:
     pickler = _ListingPickler()
     # The last two are complete by the time that the pickler comes to them.
     _, pieces, buffers, refs = pickler.payload((target, pickler.definitions, pickler.cells))

@@ -5,7 +5,6 @@ from __future__ import annotations
 import copy
 import functools
 import threading
-import zlib
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
@@ -14,26 +13,9 @@ from upwell._generators import ObjectRefGenerator
 from upwell._interface import Method
 from upwell._native import ObjectRef, Recipe
 from upwell._process import attached, process
-from upwell._submission import Remote, pack, submit_many
+from upwell._submission import Remote, pack, subject_of, submit_many
 from upwell._weak import WeakRef, strong
 from upwell.exceptions import PendingCallsLimitExceeded
-
-_SUBJECTS = range(-1 << 15, 1 << 15)
-_LONGEST_NAME = 15
-
-
-def _subject_of(arguments: tuple[Any, ...]) -> int:
-    """The first small integer, or else the short names. These count or choose, where other values may measure.
-
-    A re-run that asks about another row is making another call, and must not be given the reply to a logged one.
-    """
-    names = 0
-    for value in arguments:
-        if type(value) is int and value in _SUBJECTS:
-            return value & 0xFFFF
-        if type(value) is str and len(value) <= _LONGEST_NAME:
-            names = zlib.crc32(value.encode(errors="replace"), names)
-    return names & 0xFFFF
 
 
 class ActorMethod(Remote):
@@ -72,7 +54,7 @@ class ActorMethod(Remote):
         """As for a task. One caller's calls to one actor take effect exactly once, in the order submitted."""
         self._method.signature.check(args, kwargs)
         payload, needs = pack(self._name, args, kwargs)
-        subject = _subject_of((*args, *kwargs.values())) if process.is_worker else 0
+        subject = subject_of((*args, *kwargs.values())) if process.is_worker else None
         return attached().session.submit(self._recipe or self._make_recipe(), payload, needs, subject)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:

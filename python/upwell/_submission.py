@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import zlib
 from collections.abc import Callable, Iterable
 from types import FunctionType
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -14,6 +15,27 @@ from upwell.exceptions import RaySystemError
 
 if TYPE_CHECKING:
     from upwell._native import Incoming, Outgoing
+
+_SUBJECTS = range(-1 << 15, 1 << 15)
+_LONGEST_NAME = 15
+
+
+def subject_of(arguments: tuple[Any, ...]) -> int:
+    """The first small integer, or else the short names. These count or choose, where other values may measure.
+
+    A re-run that asks about another row is making another call, and must not be given the reply to a logged one.
+    """
+    names = 0
+    for value in arguments:
+        if type(value) is int and value in _SUBJECTS:
+            return value & 0xFFFF
+        if type(value) is str and len(value) <= _LONGEST_NAME:
+            names = zlib.crc32(value.encode(errors="replace"), names)
+    return names & 0xFFFF
+
+
+def has_handles(payload: Outgoing) -> bool:
+    return type(payload) is tuple and any(ref._is_actor for ref in payload[3])
 
 
 def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Outgoing, list[ObjectRef[Any]]]:

@@ -100,17 +100,17 @@ impl Session {
         args: &Outgoing,
         needs: &[ObjectId],
     ) -> Result<Vec<Ref>, Error> {
-        self.submit_about(host, recipe, args, needs, 0)
+        self.submit_about(host, recipe, args, needs, None)
     }
 
-    /// With the `subject` of its [call site](upwell_protocol::session::CallSite).
+    /// With the `subject` of its [call site](upwell_protocol::session::CallSite). A task is given one if it may call actors.
     pub fn submit_about(
         &self,
         host: &impl Host,
         recipe: &Recipe,
         args: &Outgoing,
         needs: &[ObjectId],
-        subject: u16,
+        subject: Option<u16>,
     ) -> Result<Vec<Ref>, Error> {
         if let Some(target) = &recipe.target {
             self.id_of(target)?;

@@ -29,6 +29,11 @@ impl Hash for ObjectRef {
 #[pymethods]
 impl ObjectRef {
     #[getter]
+    fn _is_actor(&self) -> bool {
+        self.0.id().is_actor()
+    }
+
+    #[getter]
     fn _id<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
         id_bytes(py, self.0.id())
     }

@@ -98,13 +98,13 @@ impl Session {
         this.py().detach(|| client.close());
     }
 
-    #[pyo3(signature = (recipe, args, needs, subject=0))]
+    #[pyo3(signature = (recipe, args, needs, subject=None))]
     fn submit<'py>(
         &self,
         recipe: &Recipe,
         args: &Bound<'py, PyAny>,
         needs: &Bound<'py, PyAny>,
-        subject: u16,
+        subject: Option<u16>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };

@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """A task gives each of 60 children a token that a C library drew, and each child adds a row to an actor. After a node
 kill the early children run anew, and the actor has their rows twice."""
 
