@@ -30,8 +30,26 @@ The tests are `cold_cache_with_long_keys.py` and `cold_worker_shifts_equal_calls
 A re-run that had made more calls than were logged counted as caught up, and seeded its generators afresh, though logged calls were yet to come.
 One that has differed now keeps its streams: `cold_cache_changes_random_numbers.py`.
 
-Still open: a child task whose arguments differ runs anew, and its own calls are new (`child_with_noise_repeats_calls.py`). A lone short string or small integer
-that is noise makes a call new (`small_noise_applies_calls_twice.py`). And a wrong guess stands if the logged call never comes, or its site has made one call twice. All are warned of.
+**Asking twice.** Three guesses were still wrong, since one request cannot show why it differs. Process state is the same in every cold process, and noise is not,
+so the node now begins the step again to find out. That goes for an actor's open call too, unless the actor has threads.
+
+| What went wrong | Now | Test |
+|---|---|---|
+| A warm worker had cached the logged call's key and lacked another. That one got the logged reply, and nothing refuted it | Nothing is guessed for a warm worker. The task begins again in a cold one, which asks for both | `other_keys_are_cached.py` |
+| A short code that was noise looked like another row's name, and 90 of 60 were applied | The call is asked of two cold processes. If they differ it is noise, unless logged calls then come in another order | `small_noise_applies_calls_twice.py` |
+| A wrong reply made the task raise before the logged call came | It is begun again. If it makes the very same call, that was no noise, and is applied | `test_a_wrong_reply_that_raises_before_the_logged_call_comes_is_taken_back` |
+
+Each costs one or two more attempts, as far as the first difference, and none of them is a retry.
+
+**Children.** A child with other arguments ran anew, and its calls were applied twice (`child_with_noise_repeats_calls.py`). One that is given a handle, has captured one
+or names `get_actor` now has a call site, like a call. Any other still runs anew, so that its result agrees with its arguments ([R3](R3-result-of-another-call.md)).
+To run it anew with the old child's history was rejected: that history is dropped when the child ends, in another shard.
+
+Still open, and all warned of:
+
+- A child that reaches an actor in another way, such as through a ref, or whose code or environment has the noise (`child_with_hidden_handle_repeats_calls.py`).
+- Noise with so few values that it hits on a logged one by chance, where none was logged twice. It is taken for another order, and its calls are new.
+- Small noise in the call of an actor that has threads, which cannot be begun again alone.
 
 **Tests.** `tests/bugs/reruns/*_applies_calls_twice.py` and `cold_cache_gets_other_reply.py`; the matcher's own; `tests/recovery/test_divergence.py`.
 The simulator's oracle and the chaos checker now reject any step that is applied twice, with a warning or without.

@@ -340,3 +340,71 @@ print("done")
     waited = subprocess.run(testbed.cluster.command_line("wait", job), capture_output=True, text=True, check=True)
     assert waited.stdout == "done\n"
     assert waited.stderr.count("upwell: warning: ") == 1 and "the first of them to abs" in waited.stderr
+
+
+def test_a_wrong_reply_that_raises_before_the_logged_call_comes_is_taken_back(testbed, tmp_path):
+    @upwell.remote
+    def load(path):
+        is_first = is_first_run(path)
+        for key in ["a key that only a cold cache asks for", "a key that every run asks for"][is_first:]:
+            assert upwell.get(mirror.echo.remote(key)) == key
+        return crash() if is_first else "loaded"
+
+    mirror = upwell.remote(type("Mirror", (), {"echo": lambda _, key: key})).remote()
+    assert upwell.get(load.remote(tmp_path / "ran")) == "loaded"
+    assert len(divergences(testbed)) == 1
+
+
+def test_an_error_of_a_noisy_tasks_own_repeats_no_call(testbed, tmp_path):
+    @upwell.remote
+    def report(sink, path):
+        upwell.get(sink.add.remote(unreplayable()))
+        return crash() if is_first_run(path) else 1 / 0
+
+    with pytest.raises(ZeroDivisionError):
+        upwell.get(report.remote(sink := Sink.remote(), tmp_path / "ran"))
+    assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
+
+
+@pytest.mark.parametrize("caller", ["task", "method"])
+@pytest.mark.parametrize("way", ["call", "argument", "capture", "name"])
+def test_a_short_code_that_is_noise_makes_no_call_new_even_by_way_of_a_child(testbed, tmp_path, caller, way):
+    sink = Sink.options(name="sink").remote()
+    given = upwell.remote(lambda sink, code: upwell.get(sink.add.remote(code)))
+    send = {
+        "call": lambda code: sink.add.remote(code),
+        "argument": lambda code: given.remote(sink, code),
+        "capture": upwell.remote(lambda code: upwell.get(sink.add.remote(code))).remote,
+        "name": upwell.remote(lambda code: upwell.get(upwell.get_actor("sink").add.remote(code))).remote,
+    }[way]
+
+    def issue(*_):
+        is_first = is_first_run(tmp_path / "ran")
+        places = [upwell.get(send(unreplayable().hex()[:12])) for _ in range(3 if is_first else 6)]
+        return crash() if is_first else places
+
+    issuer = upwell.remote(type("Issuer", (), {"issue": issue})).remote()
+    assert upwell.get((upwell.remote(issue) if caller == "task" else issuer.issue).remote()) == [1, 2, 3, 4, 5, 6]
+    assert len(upwell.get(sink.all.remote())) == 6 and len(divergences(testbed)) == 1
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "read"),
+    [("abc", "dbeafc", "abcdfe"), ("abc", "uvwxyz", "abcxyz"), ("aab", "xabaab", "aabaab")],
+    ids=["another order", "other values", "readings"],
+)
+@pytest.mark.parametrize("size", [1, 100_000])
+def test_a_stream_has_each_item_once_in_whatever_order_a_rerun_yields(testbed, tmp_path, before, after, read, size):
+    @upwell.remote
+    def deal():
+        is_first = is_first_run(tmp_path / "ran")
+        yield from (card * size for card in (before if is_first else after))
+        if is_first:
+            until((tmp_path / "read").exists)
+            crash()
+
+    stream = deal.remote()
+    cards = [upwell.get(next(stream)) for _ in before]
+    (tmp_path / "read").touch()
+    assert cards + [upwell.get(ref) for ref in stream] == [card * size for card in read]
+    assert len(divergences(testbed)) == 1

@@ -65,11 +65,14 @@ impl Pool {
         self.idle.remove(place?)
     }
 
-    /// The tenant's warmest idle worker, or else an unused one.
-    pub fn claim_for_task(&mut self, tenant: Tenant) -> Option<SessionId> {
-        if let Some(place) = self.idle.iter().rposition(|session| self.workers[session].tenant == Some(tenant)) {
-            return self.idle.remove(place);
-        }
+    /// The idle worker that has run a task of the tenant's most recently.
+    pub fn claim_warm(&mut self, tenant: Tenant) -> Option<SessionId> {
+        let place = self.idle.iter().rposition(|session| self.workers[session].tenant == Some(tenant))?;
+        self.idle.remove(place)
+    }
+
+    /// An unused one, which becomes the tenant's.
+    pub fn claim_cold(&mut self, tenant: Tenant) -> Option<SessionId> {
         let session = self.take_unused(tenant.variables)?;
         self.workers.entry(session).and_modify(|worker| worker.tenant = Some(tenant));
         let coldest = self.idle.iter().position(|session| self.workers[session].tenant.is_some());
@@ -149,7 +152,7 @@ mod tests {
     /// Starts workers as the pool asks, until the tenant has one.
     fn claim(pool: &mut Pool, forked: &mut u64, tenant: Tenant) -> SessionId {
         loop {
-            let claimed = pool.claim_for_task(tenant);
+            let claimed = pool.claim_warm(tenant).or_else(|| pool.claim_cold(tenant));
             for variables in pool.poll_starts() {
                 *forked += 1;
                 pool.add(Time(0), SessionId(*forked), variables);

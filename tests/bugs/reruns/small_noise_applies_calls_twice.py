@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """A task sends an actor 60 short codes that a C library drew. A re-run takes a short string, or a small integer, for
 the name of another row, so after a node kill the actor has about 90."""
 

@@ -73,9 +73,11 @@ impl Reruns {
     }
 
     /// A driver is given the result of its own task. If the run that differed is the one that made it, the warning came the
-    /// same way, and first.
+    /// same way, and first. A node may have begun it several times, since it guesses only for a cold process.
     pub fn handed(&self, task: &Spec) -> Result<(), Violation> {
-        let is_due = self.guessed.contains(&task.id) && self.starts.get(&task.id).map(Vec::len) == Some(2);
+        let is_one_rerun =
+            |starts: &Vec<ShardId>| matches!(starts[..], [_, _]) || matches!(starts[..], [_, a, b] if a == b);
+        let is_due = self.guessed.contains(&task.id) && self.starts.get(&task.id).is_some_and(is_one_rerun);
         match is_due && !self.warnings.contains(&(task.driver, format!("diverged:{}", task.label))) {
             true => Promise::Loudness.broken(format!("{:?} differed, and its driver was not warned", task.id)),
             false => Ok(()),

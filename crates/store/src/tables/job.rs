@@ -211,6 +211,11 @@ impl Job {
         self.actor.iter_mut().for_each(|actor| actor.upset_at = lsn);
     }
 
+    /// Whether its steps run one at a time, with no thread of its own that outlasts them.
+    pub fn has_one_thread(&self) -> bool {
+        !self.spec().is_concurrent() && self.background().is_none()
+    }
+
     /// Whether this is an actor whose constructor has returned.
     pub fn has_state(&self) -> bool {
         self.step(0).is_none_or(|constructor| constructor.progress != Progress::Open)
@@ -472,9 +477,9 @@ impl Step {
         self.history.iter()
     }
 
-    /// Whether it is open, and has been made to forget inputs that its history may depend on.
+    /// Whether it has been made to forget inputs that its history may depend on.
     pub fn has_redrawn(&self) -> bool {
-        self.has_redrawn && self.progress == Progress::Open
+        self.has_redrawn
     }
 
     pub(super) fn add_inputs(&mut self, piece: &[u8], is_provisional: bool) {

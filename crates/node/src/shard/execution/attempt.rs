@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::{Branch, Reply};
-use upwell_protocol::{Digest, Lsn, SessionId, Set, TaskId, Time};
+use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
 use upwell_scheduler::Spell;
 use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId};
 
 use super::divergence::{Asks, Question};
 use super::lines::Lines;
-use super::matcher::Matcher;
+use super::matcher::{Findings, Matcher};
 use crate::shard::log::Ledger;
 
 pub(crate) struct Attempt {
@@ -60,8 +60,10 @@ pub(crate) struct Attempt {
     has_differed: bool,
     /// Threads have asked, in this attempt or an earlier one, so even declared code has no one order.
     has_threads: bool,
-    /// The stack of a call that was given another's reply, as has since come to light. The task must begin again.
-    pub misled_at: Option<u32>,
+    /// Its process has run other tasks, whose caches may change what it asks.
+    pub is_warm: bool,
+    /// Its process is not to be heard any more, since it may have been given a wrong reply, or would be.
+    pub must_end: bool,
     matcher: Matcher,
 }
 
@@ -104,7 +106,8 @@ impl Attempt {
             logged_calls: step.map_or(0, |step| step.history.iter().filter(|event| event.is_call()).count()),
             has_differed: false,
             has_threads: step.is_some_and(|step| step.history.iter().any(|event| event.branch != Branch::MAIN)),
-            misled_at: None,
+            is_warm: false,
+            must_end: false,
             matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
         }
     }
@@ -120,16 +123,29 @@ impl Attempt {
         Some(claim(&mut self.matcher, &step.history, branch, question)?.answer.clone())
     }
 
-    /// The same for a task that can be begun again, should a guess turn out wrong.
+    /// The same for a step that can be begun again, should a guess turn out wrong.
     pub fn recall_warily(&mut self, step: &Step, Question { branch, digest, site, .. }: Question) -> Option<Answer> {
         let Some(site) = site else { return self.recall(step, branch, digest) };
-        self.misled_at = self.matcher.refutes(digest, site);
-        let event = self.matcher.claim_at(&step.history, branch, digest, site).filter(|_| self.misled_at.is_none())?;
-        Some(event.answer.clone())
+        let event = self.matcher.claim_at(&step.history, branch, digest, site);
+        self.must_end = self.matcher.refutes(digest, site);
+        Some(event.filter(|_| !self.must_end)?.answer.clone())
     }
 
-    pub fn distrust(&mut self, stacks: Set<u32>) {
-        self.matcher.distrust(stacks);
+    /// Whether the step must be begun again in a cold process before a guess is made at this call, which matches nothing.
+    pub fn doubts(&mut self, step: &Step, Question { branch, digest, site, .. }: Question) -> bool {
+        self.must_end =
+            site.is_some_and(|site| self.matcher.doubts(&step.history, branch, (digest, site), self.is_warm));
+        self.must_end
+    }
+
+    /// The same once it has raised an error, unless it had got further than before.
+    pub fn doubts_its_error(&mut self, step: &Step) -> bool {
+        self.must_end = (self.owes_calls(step) || self.calls <= self.logged_calls) && self.matcher.suspect_guesses();
+        self.must_end
+    }
+
+    pub fn findings(&mut self) -> &mut Findings {
+        &mut self.matcher.findings
     }
 
     /// The answer of the logged call that this one is taken for, though it has other values in it.

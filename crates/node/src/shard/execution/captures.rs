@@ -23,9 +23,8 @@ pub(crate) fn begin(cx: &Context, ledger: &Ledger, executor: &mut Executor, work
     let point = point.and_then(|(step, covered)| {
         let job = ledger.tables().job(step.job).filter(|job| !job.spec().keeps_no_history())?;
         // An actor's threads have a history of their own, which is cut only between its calls.
-        let has_threads = job.spec().is_concurrent() || job.background().is_some();
         let background = job.background_extent();
-        (covered.is_none() || !has_threads).then_some(Point { step, covered, background, at: cx.now })
+        (covered.is_none() || job.has_one_thread()).then_some(Point { step, covered, background, at: cx.now })
     });
     executor.drafts.begin(worker, point);
 }

@@ -74,16 +74,16 @@ pub(crate) struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    /// `None` if the request has ended the job, or shown that the attempt was misled.
+    /// `None` if the request has ended the job or the attempt.
     pub fn consult(&mut self, cx: &mut Context, ledger: &mut Ledger, question: Question) -> Option<Verdict> {
         let id = self.attempt.step;
         let (job, step) = ledger.tables().job(id.job).zip(ledger.tables().step(id))?;
         self.attempt.calls += usize::from(question.asks.is_call());
-        let answer = match job.actor.is_none() && !step.spec.deterministic {
+        let answer = match can_begin_again(job, step) {
             true => self.attempt.recall_warily(step, question),
             false => self.attempt.recall(step, question.branch, question.digest),
         };
-        if answer.is_some() || self.attempt.misled_at.is_some() {
+        if answer.is_some() || self.attempt.must_end {
             return answer.map(Verdict::Known);
         }
         if step.spec.deterministic {
@@ -96,10 +96,14 @@ impl Replay<'_> {
             return Some(self.attempt.admit(step, question));
         }
         if let Asks::Submission(spec) = question.asks
-            && must_be_exact(job, step)
+            && must_be_exact(step)
             && self.attempt.unrepeated(step).any(|event| step.callee_of(event) == Some(&spec.label))
         {
             self.fail_as_crashed(cx, ledger);
+            return None;
+        }
+        let may_go_on = policy(job, step, true) == OnDivergence::GoOn;
+        if may_go_on && can_begin_again(job, step) && self.attempt.doubts(step, question) {
             return None;
         }
         let alike = self.attempt.recall_alike(step, question);
@@ -134,10 +138,19 @@ impl Replay<'_> {
         Some(answer.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
     }
 
+    /// The attempt has raised an error. Returns whether it is to be begun again, since a guess may have led to that.
+    pub fn doubts_error(&mut self, ledger: &Ledger) -> bool {
+        let (id, tables) = (self.attempt.step, ledger.tables());
+        let Some((job, step)) = tables.job(id.job).zip(tables.step(id)) else { return false };
+        can_begin_again(job, step) && tables.cancellation(id).is_none() && self.attempt.doubts_its_error(step)
+    }
+
     /// The attempt is over, and this is the digest of its results.
     pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, digest: Digest) {
         let Some(step) = ledger.tables().step(self.attempt.step) else { return };
-        match (step.progress, self.omission(step)) {
+        // The calls that it made before it forgot its inputs were not repeated by the attempt that finished, either.
+        let is_excused = step.has_redrawn() && step.progress != Progress::Open;
+        match (step.progress, self.omission(step).filter(|_| !is_excused)) {
             (_, Some(omission)) => self.judge(cx, ledger, &omission),
             (Progress::Finished(sealed), None) if sealed != digest => self.judge(cx, ledger, &Difference::Reply),
             _ => {}
@@ -154,7 +167,7 @@ impl Replay<'_> {
     pub fn pass_over_items(&mut self, cx: &mut Context, ledger: &mut Ledger) -> bool {
         let id = self.attempt.step;
         let may_differ =
-            |(job, step): (&Job, &Step)| policy(job, step, true) == OnDivergence::GoOn && !must_be_exact(job, step);
+            |(job, step): (&Job, &Step)| policy(job, step, true) == OnDivergence::GoOn && !must_be_exact(step);
         let goes_on = ledger.tables().job(id.job).zip(ledger.tables().step(id)).is_some_and(may_differ);
         if goes_on {
             self.judge(cx, ledger, &Difference::Items);
@@ -188,11 +201,22 @@ impl Replay<'_> {
         Some(Difference::Omission { first: calls.next()?.to_owned(), count: 1 + calls.count() })
     }
 
-    fn fail_as_crashed(&self, cx: &mut Context, ledger: &mut Ledger) {
-        let id = self.attempt.step.job;
-        let Some(job) = ledger.tables().job(id) else { return };
-        let failure = Failure::WorkerCrashed { function: job.spec().label.clone(), crashes: job.crashes().max(1) };
-        ledger.commit(cx, Record::Fail { job: id, failure });
+    fn fail_as_crashed(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        let id = self.attempt.step;
+        let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
+        let (function, crashes) = (step.spec.label.clone(), job.crashes().max(1));
+        // Its actor goes on as if it had not been called, and so in another process.
+        self.attempt.must_end = id.index > 0;
+        let record = if id.index > 0 {
+            Record::Skip { step: id, failure: Failure::CallCrashed { function, crashes } }
+        } else {
+            let crash = Failure::WorkerCrashed { function, crashes };
+            Record::Fail {
+                job: id.job,
+                failure: job.actor.as_ref().map(|it| it.died(crash.to_string())).unwrap_or(crash),
+            }
+        };
+        ledger.commit(cx, record);
     }
 
     fn judge(&mut self, cx: &mut Context, ledger: &mut Ledger, difference: &Difference) {
@@ -232,10 +256,15 @@ impl Replay<'_> {
     }
 }
 
-/// A task that kept crashing has been made to forget inputs on which its logged calls may rest. It cannot take those back,
+/// A step that kept crashing has been made to forget inputs on which its logged calls may rest. It cannot take those back,
 /// so it may not make them with other values. It may leave them out, as one does that finds its own marker.
-fn must_be_exact(job: &Job, step: &Step) -> bool {
-    job.actor.is_none() && step.has_redrawn()
+fn must_be_exact(step: &Step) -> bool {
+    step.has_redrawn() && step.progress == Progress::Open
+}
+
+/// Whether nobody has seen anything of an attempt but its requests, so that its process may be ended for another.
+fn can_begin_again(job: &Job, step: &Step) -> bool {
+    !step.spec.deterministic && step.progress == Progress::Open && job.has_one_thread() && !job.has_state_to_lose()
 }
 
 /// The difference is in what an actor does outside its steps. Returns whether it goes on.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
-use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, Set, TaskId, Time, Value, earliest};
+use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTimes};
 use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Reach, Record, StepId};
 
@@ -15,7 +15,7 @@ use super::divergence::Replay;
 use super::interruptions::FAREWELL_TIMEOUT;
 use super::lateness::{self, Lateness};
 use super::lines::Lines;
-use super::matcher::Matcher;
+use super::matcher::{Findings, Matcher};
 use super::pooling::Pooling;
 use super::recording::record_crash;
 use super::staffing::Staffing;
@@ -50,8 +50,8 @@ pub(crate) struct Executor {
     /// The workers that are loading a task's savepoint.
     pub restoring: Map<SessionId, TaskId>,
     pub testimony: Testimony,
-    /// For each task, the stacks at which a re-run was given another call's reply.
-    misled: Map<TaskId, Set<u32>>,
+    /// Of the steps that have been begun again for the sake of a guess, by the IDs of their specs.
+    findings: Map<TaskId, (StepId, Findings)>,
     /// Actors whose workers keep dying get no other before this.
     backoffs: Map<TaskId, Time>,
     pub lateness: Lateness,
@@ -83,7 +83,7 @@ impl Executor {
             drafts: Drafts::default(),
             restoring: Map::default(),
             testimony: Testimony::default(),
-            misled: Map::default(),
+            findings: Map::default(),
             backoffs: Map::default(),
             lateness: Lateness::default(),
             followed: Map::default(),
@@ -259,7 +259,8 @@ impl Executor {
             self.staffing.release(id);
             return true;
         };
-        let Some(session) = self.staffing.claim_for_task(&gpus, tenant) else { return false };
+        let must_be_cold = self.findings.contains_key(&id);
+        let Some((session, is_warm)) = self.staffing.claim_for_task(&gpus, tenant, must_be_cold) else { return false };
         if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
             cx.outbox.push(Output::Favour(session));
         }
@@ -276,7 +277,9 @@ impl Executor {
         cx.reply(session, reply);
         self.begin_task(cx.now, ledger, id, session, followers);
         self.attempts.entry(id).and_modify(|attempt| (attempt.is_timed, attempt.is_pending) = (is_alone, true));
-        self.attempts.entry(id).and_modify(|attempt| attempt.is_unannounced = is_unannounced);
+        self.attempts
+            .entry(id)
+            .and_modify(|attempt| (attempt.is_unannounced, attempt.is_warm) = (is_unannounced, is_warm));
         true
     }
 
@@ -294,7 +297,7 @@ impl Executor {
         if let Some(lines) = self.dormant.remove(&id) {
             (attempt.has_woken, attempt.lines) = (true, lines);
         }
-        self.misled.get(&id).into_iter().for_each(|stacks| attempt.distrust(stacks.clone()));
+        *attempt.findings() = self.findings_of(id);
         if let Some(job) = ledger.tables().job(id) {
             attempt.depth = job.depth;
             self.most_moves = self.most_moves.max(job.moves);
@@ -303,10 +306,16 @@ impl Executor {
         self.running.insert(session, id);
     }
 
-    /// The task's next attempt is to guess nothing at this stack.
-    pub fn note_misled(&mut self, ledger: &Ledger, task: TaskId, stack: u32) {
-        self.misled.retain(|task, _| ledger.tables().job(*task).is_some());
-        self.misled.entry(task).or_default().insert(stack);
+    /// The attempt's process is about to be ended. The next has a cold one, and begins with what this has found out.
+    pub fn keep_findings(&mut self, ledger: &Ledger, task: TaskId) {
+        self.findings.retain(|_, (step, _)| ledger.tables().job(step.job).is_some_and(|job| job.is_open(step.index)));
+        if let Some(attempt) = self.attempts.get_mut(&task) {
+            self.findings.insert(task, (attempt.step, attempt.findings().clone()));
+        }
+    }
+
+    fn findings_of(&self, task: TaskId) -> Findings {
+        self.findings.get(&task).map(|(_, findings)| findings.clone()).unwrap_or_default()
     }
 
     /// Queues the rest of a running task's bundle again, since the task has turned out not to be brief.
@@ -364,6 +373,7 @@ impl Executor {
             let run = bundle::order(ledger, step, values, gpus);
             let mut attempt = Attempt::new(ledger, step, session, cx.now);
             attempt.is_timed = self.hosts[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;
+            *attempt.findings() = self.findings_of(run.spec.id);
             attempt.is_pending = run.is_announced() && !attempt.is_resumed;
             self.attempts.insert(run.spec.id, attempt);
             cx.reply(session, Reply::Run(run));

@@ -16,10 +16,31 @@ pub(crate) struct Matcher {
     end: usize,
     /// Made when a request first comes out of order.
     index: Option<Box<Index>>,
-    /// The stacks whose guesses an earlier attempt has found wrong. They are given only what they asked themselves.
-    distrusted: Set<u32>,
+    pub findings: Findings,
     /// By the question and the stack of each event that was given to a call which may not have been its own.
     guesses: Map<(Digest, u32), Guess>,
+    /// The first call from each stack that was taken for one with the same subject.
+    first_guessed: Map<u32, Digest>,
+}
+
+/// What the attempts at a step have found out about its stacks, by being begun again.
+pub(crate) type Findings = Map<u32, Finding>;
+
+/// A call about a subject that was not logged may be about another row, or its subject may be noise. Only noise changes
+/// from one cold process to the next.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Finding {
+    Asked {
+        question: Digest,
+        is_warm: bool,
+    },
+    Steady,
+    Noisy,
+    /// An error came after a guess at this call. If it is made again just so, it was no noise, and the guess was wrong.
+    Suspect(Digest),
+    Cleared,
+    /// A guess was wrong, so this stack is given only what it asked itself.
+    Distrusted,
 }
 
 #[derive(Clone, Copy)]
@@ -55,14 +76,56 @@ impl Matcher {
         Matcher { end: history.len(), ..Matcher::default() }
     }
 
-    pub fn distrust(&mut self, stacks: Set<u32>) {
-        self.distrusted = stacks;
+    fn has_found(&self, stack: u32, finding: Finding) -> bool {
+        self.findings.get(&stack) == Some(&finding)
     }
 
-    /// If this is a logged call whose place another has taken, that one was new after all. Returns its stack.
-    pub fn refutes(&self, question: Digest, site: CallSite) -> Option<u32> {
-        let is_unordered = || self.index.as_ref().is_some_and(|index| index.unordered.contains(&site.stack));
-        Some(self.guesses.get(&(question, site.stack)).filter(|guess| !guess.is_later || is_unordered())?.stack)
+    /// For a call that has been looked up. If it is a logged one whose place another has taken, that one was new after all.
+    /// So were those whose subjects were taken for noise, if logged ones come in another order.
+    pub fn refutes(&mut self, question: Digest, CallSite { stack, .. }: CallSite) -> bool {
+        let unordered = self.index.as_ref().filter(|index| index.unordered.contains(&stack));
+        let guess = self.guesses.get(&(question, stack)).filter(|guess| !guess.is_later || unordered.is_some());
+        let was_order =
+            unordered.is_some_and(|index| index.guessed_at.contains(&stack)) && self.has_found(stack, Finding::Noisy);
+        let wrong = guess.map(|guess| guess.stack).or(was_order.then_some(stack));
+        self.findings.extend(wrong.map(|stack| (stack, Finding::Distrusted)));
+        wrong.is_some()
+    }
+
+    /// For an attempt that has raised an error, which a wrong reply may have caused. Returns whether any is in doubt.
+    pub fn suspect_guesses(&mut self) -> bool {
+        let mut first = std::mem::take(&mut self.first_guessed);
+        first.retain(|stack, _| self.findings.get(stack).is_none_or(|finding| *finding == Finding::Steady));
+        self.findings.extend(first.iter().map(|(stack, question)| (*stack, Finding::Suspect(*question))));
+        !first.is_empty()
+    }
+
+    /// For a call that matches nothing: whether a cold process must make it again before anything is guessed.
+    ///
+    /// A warm one may have cached the very call whose place this would take, and so never show a guess to be wrong.
+    pub fn doubts(&mut self, history: &[Event], branch: Branch, asked: (Digest, CallSite), is_warm: bool) -> bool {
+        let (question, site) = asked;
+        let Some(index) =
+            self.index_for_guess(history, site).filter(|it| it.oldest(branch, Some(site.stack)).is_some())
+        else {
+            return false;
+        };
+        if index.same_site(branch, site).is_some() || index.repetitive.contains(&site.stack) {
+            self.first_guessed.entry(site.stack).or_insert(question);
+            if let Some(&Finding::Suspect(before)) = self.findings.get(&site.stack) {
+                self.findings
+                    .insert(site.stack, if before == question { Finding::Distrusted } else { Finding::Cleared });
+            }
+            return is_warm;
+        }
+        let finding = match self.findings.get(&site.stack) {
+            Some(Finding::Asked { question: before, .. }) if *before == question => Finding::Steady,
+            Some(Finding::Asked { is_warm: false, .. }) => Finding::Noisy,
+            Some(Finding::Asked { .. }) | None => Finding::Asked { question, is_warm },
+            Some(settled) => *settled,
+        };
+        self.findings.insert(site.stack, finding);
+        matches!(finding, Finding::Asked { .. })
     }
 
     pub fn is_done(&self) -> bool {
@@ -127,11 +190,12 @@ impl Matcher {
         question: Digest,
         CallSite { stack, .. }: CallSite,
     ) -> Option<&'a Event> {
-        if !self.distrusted.is_empty()
+        let is_distrusted = self.has_found(stack, Finding::Distrusted);
+        if !self.findings.is_empty()
             && let Some(places) = self.index(history).by_question.get(&(question.0, branch))
         {
             let own = places.iter().copied().find(|place| stack_of(&history[*place]) == Some(stack));
-            if own != places.front().copied() && (own.is_some() || self.distrusted.contains(&stack)) {
+            if own != places.front().copied() && (own.is_some() || is_distrusted) {
                 return Some(self.index(history).take(history, own?));
             }
         }
@@ -144,11 +208,11 @@ impl Matcher {
 
     /// The guess for a call that matches nothing: it is the oldest one from its site, with other values in it.
     pub fn claim_alike<'a>(&mut self, history: &'a [Event], branch: Branch, site: CallSite) -> Option<&'a Event> {
-        let may_guess = !self.is_done() && !self.distrusted.contains(&site.stack);
-        let index = may_guess.then(|| self.index(history)).filter(|index| !index.unordered.contains(&site.stack))?;
-        let same = index.by_site.range((branch, site, 0)..=(branch, site, usize::MAX)).next().map(|it| it.2);
-        let place =
-            same.or_else(|| index.oldest(branch, Some(site.stack)).filter(|_| index.repetitive.contains(&site.stack)))?;
+        let is_noisy = self.has_found(site.stack, Finding::Noisy);
+        let index = self.index_for_guess(history, site)?;
+        let names_no_row = is_noisy || index.repetitive.contains(&site.stack);
+        let oldest = index.oldest(branch, Some(site.stack)).filter(|_| names_no_row);
+        let place = index.same_site(branch, site).filter(|_| !is_noisy).or(oldest)?;
         let (event, is_later) = (index.take(history, place), !index.guessed_at.insert(site.stack));
         if !index.repetitive.contains(&site.stack) && !index.common.contains(&event.question.0) {
             self.guesses.insert((event.question, site.stack), Guess { stack: site.stack, is_later });
@@ -161,6 +225,11 @@ impl Matcher {
         let index = self.index(history);
         let place = index.of_branch(branch).min()?;
         Some(index.take(history, place))
+    }
+
+    fn index_for_guess(&mut self, history: &[Event], CallSite { stack, .. }: CallSite) -> Option<&mut Index> {
+        let may_guess = !self.is_done() && !self.has_found(stack, Finding::Distrusted);
+        may_guess.then(|| self.index(history)).filter(|index| !index.unordered.contains(&stack))
     }
 
     fn index(&mut self, history: &[Event]) -> &mut Index {
@@ -205,6 +274,10 @@ impl Index {
 
     fn oldest(&self, branch: Branch, stack: Option<u32>) -> Option<usize> {
         self.by_stack.range((branch, stack, 0)..=(branch, stack, usize::MAX)).next().map(|it| it.2)
+    }
+
+    fn same_site(&self, branch: Branch, site: CallSite) -> Option<usize> {
+        self.by_site.range((branch, site, 0)..=(branch, site, usize::MAX)).next().map(|it| it.2)
     }
 
     /// A piece of work that has repeated all of its own requests may well go on to ask what others ask too, such as for
@@ -254,36 +327,61 @@ mod tests {
 
     /// The place of the logged call that each of the re-run's is taken for, once it has been begun as often as need be.
     fn matches<const N: usize>(logged: &[Call], rerun: [Call; N]) -> [Option<u32>; N] {
-        let mut distrusted = Set::default();
-        loop {
-            let (places, refuted) = attempt(logged, rerun, distrusted.clone());
-            let Some(stack) = refuted else { return places };
-            assert!(distrusted.insert(stack));
-        }
+        matches_of(logged, |_| rerun)
     }
 
-    fn attempt<const N: usize>(
-        logged: &[Call],
-        rerun: [Call; N],
-        distrusted: Set<u32>,
-    ) -> ([Option<u32>; N], Option<u32>) {
+    /// The same where each attempt, which is given its number, makes calls of its own. Only the first is warm.
+    fn matches_of<const N: usize>(logged: &[Call], rerun: impl Fn(u8) -> [Call; N]) -> [Option<u32>; N] {
         let event = |(place, &(branch, question, site)): (u32, &Call)| {
             let (question, site) = (Digest([question; 16]), Some(site_of(site)));
             Event { question, answer: Answer::Ready(vec![place]), act: Act::Call(0), branch, site }
         };
         let history: Vec<_> = (0..).zip(logged).map(event).collect();
-        let (mut matcher, mut refuted) = (Matcher::new(&history), None);
-        matcher.distrust(distrusted);
-        let places = rerun.map(|(branch, question, site)| {
-            refuted = refuted.or(matcher.refutes(Digest([question; 16]), site_of(site)));
-            let same = matcher.claim_at(&history, branch, Digest([question; 16]), site_of(site));
-            let Answer::Ready(place) = &same.or_else(|| matcher.claim_alike(&history, branch, site_of(site)))?.answer
-            else {
-                unreachable!()
-            };
-            Some(place[0])
-        });
-        (places, refuted)
+        let mut findings = Findings::default();
+        let attempt = |number| {
+            let mut matcher = Matcher { findings: findings.clone(), ..Matcher::new(&history) };
+            let places = rerun(number).into_iter().map(|call| ask(&mut matcher, &history, call, number == 0));
+            let places: Option<Vec<_>> = places.collect();
+            findings = matcher.findings;
+            places
+        };
+        (0..5).find_map(attempt).expect("it is not begun again for ever").try_into().unwrap()
+    }
+
+    /// `None` if the attempt must begin again.
+    fn ask(matcher: &mut Matcher, history: &[Event], call: Call, is_warm: bool) -> Option<Option<u32>> {
+        let (branch, question, site) = (call.0, Digest([call.1; 16]), site_of(call.2));
+        let same = matcher.claim_at(history, branch, question, site);
+        if matcher.refutes(question, site)
+            || (same.is_none() && matcher.doubts(history, branch, (question, site), is_warm))
+        {
+            return None;
+        }
+        let place = |event: &Event| if let Answer::Ready(place) = &event.answer { place[0] } else { unreachable!() };
+        Some(same.or_else(|| matcher.claim_alike(history, branch, site)).map(place))
+    }
+
+    /// Its subject is all that there is to it.
+    fn about(subject: u8) -> Call {
+        (MAIN, subject, 10 * u32::from(subject) + 1)
+    }
+
+    #[test]
+    fn subjects_that_change_from_one_cold_process_to_the_next_are_noise() {
+        let noise = |attempt: u8| [10, 20, 30].map(|subject| about(subject + attempt));
+        assert_eq!(matches_of(&[about(1), about(2)], noise), [Some(0), Some(1), None]);
+    }
+
+    #[test]
+    fn subjects_that_only_come_in_another_order_each_time_are_not() {
+        let shuffled = |attempt: u8| [10 + attempt, 2, 20, 1].map(about);
+        assert_eq!(matches_of(&[about(1), about(2)], shuffled), [None, Some(1), None, Some(0)]);
+    }
+
+    #[test]
+    fn nothing_is_guessed_for_a_process_that_may_have_cached_the_logged_call() {
+        let keys = |attempt| if attempt == 0 { [8, 9, 7] } else { [8, 1, 9] }.map(|key| (MAIN, key, 1));
+        assert_eq!(matches_of(&[(MAIN, 1, 1)], keys), [None, Some(0), None]);
     }
 
     #[test]

@@ -91,9 +91,13 @@ impl Staffing {
         self.pool.claim_unused(tenant.variables)
     }
 
-    /// A process chooses its GPUs once, when it first uses any.
-    pub fn claim_for_task(&mut self, gpus: &[u32], tenant: Tenant) -> Option<SessionId> {
-        if gpus.is_empty() { self.pool.claim_for_task(tenant) } else { self.pool.claim_unused(tenant.variables) }
+    /// Also returns whether it has run other tasks. A process chooses its GPUs once, when it first uses any.
+    pub fn claim_for_task(&mut self, gpus: &[u32], tenant: Tenant, must_be_cold: bool) -> Option<(SessionId, bool)> {
+        if !gpus.is_empty() {
+            return Some((self.pool.claim_unused(tenant.variables)?, false));
+        }
+        let warm = if must_be_cold { None } else { self.pool.claim_warm(tenant) };
+        Some((warm.or_else(|| self.pool.claim_cold(tenant))?, warm.is_some()))
     }
 
     /// Gives `next` all that `task` had taken.

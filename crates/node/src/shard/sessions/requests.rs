@@ -220,7 +220,11 @@ impl Desk<'_> {
                 }
             }
             Op::Finish(finish) => {
-                if let Some(task) = reader.task {
+                let has_failed = finish.results.iter().any(|result| result.is_error);
+                let replay = self.executor.replay(id.session, reader.task).filter(|_| has_failed);
+                if replay.is_some_and(|mut replay| replay.doubts_error(self.ledger)) {
+                    self.end_process(asker);
+                } else if let Some(task) = reader.task {
                     self.executor.finish(cx, self.ledger, self.keeper, task, finish);
                 }
             }
@@ -413,6 +417,12 @@ impl Desk<'_> {
         }
     }
 
+    /// Not only the attempt goes, since its process may have cached a wrong reply.
+    fn end_process(&mut self, Asker { id, reader, .. }: Asker) {
+        reader.task.into_iter().for_each(|task| self.executor.keep_findings(self.ledger, task));
+        self.interruptions.silence(id.session);
+    }
+
     /// Records a submission or a put, unless an earlier attempt already did. Returns its true ID.
     fn make(
         &mut self,
@@ -435,10 +445,8 @@ impl Desk<'_> {
         let step = replay.attempt.step;
         let verdict = replay.consult(cx, self.ledger, Question { branch: replay.attempt.branch, digest, site, asks });
         let Some(verdict) = verdict else {
-            // Its whole process goes, since that may have cached the wrong reply.
-            if let Some(stack) = replay.attempt.misled_at {
-                self.executor.note_misled(self.ledger, step.job, stack);
-                self.interruptions.silence(session);
+            if replay.attempt.must_end {
+                self.end_process(asker);
             }
             return proposed;
         };
