@@ -44,8 +44,9 @@ pub(super) fn listen(session: &Session) {
 pub fn say() {
     let Some((exchange, contexts)) = SPEAKER.get() else { return };
     let Some(mut state) = exchange.try_lock_for(LOCK_PATIENCE).filter(|state| state.ending.is_none()) else { return };
+    // A thread of an actor's pool acts for no call, but its piece of work is a branch of one.
     let context = contexts.get();
-    state.session.tell(context.step.or(context.branch.map(|(parent, _)| parent)), Op::Dying);
+    state.session.tell(context.branch.map(|(parent, _)| parent).or(context.step), Op::Dying);
 }
 
 extern "C" fn handle_exit() {
