@@ -23,6 +23,7 @@ _OWN_INTERRUPT = signal.SIGRTMIN + 5
 def install() -> None:
     """Before any other stand-in, so that these see the PIDs that the kernel does."""
     real_exit, real_kill, real_raise, getpid = os._exit, os.kill, signal.raise_signal, os.getpid
+    real_kill_group, real_kill_thread = os.killpg, signal.pthread_kill
     real_interrupt = _thread.interrupt_main
     signal.signal(_OWN_INTERRUPT, signal.default_int_handler)
 
@@ -47,11 +48,23 @@ def install() -> None:
     def interrupt_main(number: int = signal.SIGINT, /) -> None:
         real_interrupt(_to_oneself(number))
 
+    @functools.wraps(real_kill_group)
+    def kill_group(group: int, number: int, /) -> None:
+        if group in (0, os.getpgrp()) and _is_fatal(number):
+            Performer.say_last_words()
+        real_kill_group(group, number)
+
+    @functools.wraps(real_kill_thread)
+    def kill_thread(thread: int, number: int, /) -> None:
+        if _is_fatal(number):
+            Performer.say_last_words()
+        real_kill_thread(thread, number)
+
     # A function is pickled by the name of the module that defines it.
     for module in os, posix:
-        vars(module).update(_exit=exit_now, kill=kill)
-    raise_signal.__module__ = signal.__name__
-    vars(signal).update(raise_signal=raise_signal)
+        vars(module).update(_exit=exit_now, kill=kill, killpg=kill_group)
+    raise_signal.__module__ = kill_thread.__module__ = signal.__name__
+    vars(signal).update(raise_signal=raise_signal, pthread_kill=kill_thread)
     vars(_thread).update(interrupt_main=interrupt_main)
 
 
