@@ -5,6 +5,7 @@ import ctypes
 import os
 import secrets
 import signal
+import threading
 import time
 
 import pytest
@@ -21,6 +22,7 @@ ENDINGS = {
     "exit": lambda: os._exit(1),
     "exit in C": lambda: ctypes.CDLL(None).exit(1),
     "kill": crash,
+    "kill a thread": lambda: signal.pthread_kill(threading.get_ident(), signal.SIGKILL),
     "raise": lambda: signal.raise_signal(signal.SIGTERM),
     "segfault": lambda: ctypes.string_at(0),
 }
@@ -54,6 +56,57 @@ def test_a_task_that_leaves_a_marker_gets_past_its_crash_however_it_ends(tmp_pat
         ending()
 
     assert get(flaky.remote(tmp_path / "marker")) == "past it"
+
+
+def crash_once(marker, work=lambda: get(echo.remote(0))):
+    is_first = not marker.exists()
+    marker.touch()
+    work()
+    return crash() if is_first else "past it"
+
+
+@remote(max_restarts=-1, max_task_retries=-1)
+class Runner:
+    def __init__(self):
+        self.runs = 0
+
+    def run(self, function, *args):
+        self.runs += 1
+        return function(*args), self.runs
+
+
+def test_so_does_a_call_whose_marker_is_older_than_its_own_calls_and_its_actor_has_no_trace_of_that(tmp_path):
+    def call_unless_warned():
+        if not (tmp_path / "marker").exists():
+            (tmp_path / "marker").touch()
+            get(echo.remote(0))
+            crash()
+        return "past it"
+
+    runner = Runner.remote()
+    assert get(runner.run.remote(call_unless_warned), timeout=30) == ("past it", 1)
+    upwell.kill(runner, no_restart=False)
+    assert get(runner.run.remote(int)) == (0, 2)
+
+
+def test_a_call_that_has_forgotten_its_inputs_fails_alone_rather_than_disagree_with_its_calls():
+    def pay():
+        get(counter.add.remote(secrets.randbelow(10**9) + 10**9))
+        crash()
+
+    runner, counter = Runner.remote(), Counter.remote()
+    with pytest.raises(ActorUnavailableError):
+        get(runner.run.remote(pay), timeout=30)
+    assert get(runner.run.remote(int)) == (0, 1)
+    assert get(counter.add.remote(0)) // 10**9 == 1
+
+
+def test_a_task_with_endless_retries_gets_past_a_marker_though_it_changes_a_file_last(tmp_path):
+    def work():
+        get(echo.remote(0))
+        (tmp_path / "log").write_text("done")
+
+    assert get(remote(max_retries=-1)(crash_once).remote(tmp_path / "marker", work), timeout=50) == "past it"
 
 
 def test_a_task_that_does_something_new_in_each_attempt_and_always_crashes_still_fails(tmp_path):
@@ -119,8 +172,8 @@ def test_an_actor_whose_restore_always_crashes_ends_and_says_so():
 
 
 @pytest.mark.parametrize("ending", ["segfault", "exit", "kill"])
-@pytest.mark.parametrize("is_async", [False, True])
-def test_a_bad_call_fails_alone_though_others_are_running(ending, is_async):
+@pytest.mark.parametrize("kind", ["Threaded", "Async", "Pooled"])
+def test_a_bad_call_fails_alone_though_others_are_running(ending, kind):
     end = ENDINGS[ending]
 
     class Threaded:
@@ -133,7 +186,12 @@ def test_a_bad_call_fails_alone_though_others_are_running(ending, is_async):
             await asyncio.sleep(seconds)
             return end() if is_bad else "served"
 
-    actor = remote(max_concurrency=4, max_task_retries=1)(Async if is_async else Threaded).remote()
+    class Pooled:
+        async def serve(self, seconds, is_bad):
+            await asyncio.sleep(seconds)
+            return await asyncio.to_thread(end) if is_bad else "served"
+
+    actor = remote(max_concurrency=4, max_task_retries=1)(locals()[kind]).remote()
     with upwell.batch():
         bad = actor.serve.remote(0.1, True)
         sound = [actor.serve.remote(0.5, False) for _ in range(5)]

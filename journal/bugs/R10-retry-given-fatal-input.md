@@ -8,4 +8,15 @@
 
 **Tests.** `tests/bugs/reruns/retry_is_given_fatal_input.py`, and the marker's test in `tests/test_crashes.py`.
 
+Three kinds of retry were still given the fatal input, and with no limit on retries they went on for ever.
+
+| Whose | Fix | Test |
+|---|---|---|
+| An actor's call that had read it before a call of its own | It forgets as a task does. If it then asks for other calls in place of the logged ones, it fails alone | `test_so_does_a_call_whose_marker_is_older…` in `tests/test_crashes.py` |
+| A step whose savepoint held it | It falls back behind its savepoints. Doing that work again is no progress, so one that always crashes still ends | `tests/bugs/retries/savepoint_holds_a_fatal_input.py` |
+| A task with no last retry, which changed a file after its last call | It forgets the rest after ten | `test_a_task_with_endless_retries…` |
+
+Still open: a call of an async or threaded actor forgets only what it read after its last call, since other calls have seen the rest
+(`tests/bugs/retries/async_call_is_given_fatal_input.py`). And a savepoint whose history was too large to keep cannot be gone back from.
+
 **Cost.** Up to three more attempts for each retry.

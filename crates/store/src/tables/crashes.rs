@@ -9,10 +9,12 @@ use upwell_protocol::{Extras, Failure, TaskId};
 
 use super::delivery::Delivery;
 use super::job::{Job, StepId};
-use super::{cancel, errands, progress, restarts};
+use super::{cancel, errands, fallback, progress, restarts};
 
 /// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
 const EXACT_RERUNS: u8 = 3;
+/// A step that has very many retries does not wait for the last before it forgets more than its tail.
+const MAX_RETRIES_ON_TAIL: u32 = 10;
 
 /// How a worker died.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +43,8 @@ pub(super) struct Deaths {
     charged: u32,
     exact_reruns: u8,
     has_forgotten_tail: bool,
+    /// It has given up its savepoints, so what it does again from there on is no progress.
+    pub has_gone_back: bool,
 }
 
 pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }: Crash) {
@@ -89,10 +93,10 @@ fn deaths_of(job: &mut Job, index: u64) -> &mut Deaths {
 fn strike(d: &mut Delivery, id: StepId, outputs: u64, may_blame_inputs: bool) {
     let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| job.is_open(id.index)) else { return };
     let deaths = deaths_of(job, id.index);
-    if outputs > deaths.furthest {
+    if outputs > deaths.furthest && !deaths.has_gone_back {
         *deaths = Deaths { furthest: outputs, ..Deaths::default() };
     }
-    if !(may_blame_inputs && is_spared_by_its_inputs(job, id.index, outputs)) {
+    if !(may_blame_inputs && is_spared_by_its_inputs(d, id, outputs)) {
         charge(d, id, |function, crashes| match id.index {
             0 => Failure::WorkerCrashed { function, crashes },
             _ => call_crashed(function, crashes),
@@ -103,13 +107,16 @@ fn strike(d: &mut Delivery, id: StepId, outputs: u64, may_blame_inputs: bool) {
 /// For a step that has ended its own process. Returns true if it is to be run again just as it was, at no cost.
 ///
 /// Once that has failed often enough it forgets what it read after its last output, since code often leaves a file to
-/// tell its next attempt that the last one crashed. If there is nothing of the kind, or that has not helped, a task
-/// forgets the rest too. A call never does, since its actor would then disagree with the calls that it has made.
-fn is_spared_by_its_inputs(job: &mut Job, index: u64, outputs: u64) -> bool {
-    let (mut deaths, is_task) = (*deaths_of(job, index), job.actor.is_none());
+/// tell its next attempt that the last one crashed. If there is nothing of the kind, or that has not helped, it
+/// forgets the rest too, and the savepoints that hold it. A call that overlaps with others never does, since they have
+/// been shown what it read.
+fn is_spared_by_its_inputs(d: &mut Delivery, StepId { job: id, index }: StepId, outputs: u64) -> bool {
+    let job = d.tables.jobs.named(id);
+    let (mut deaths, is_alone, has_fallback) = (*deaths_of(job, index), job.has_one_thread(), job.has_fallback());
     let retries_left = max_retries(job, index).saturating_sub(deaths.charged);
     let step = job.step_mut(index);
-    let (has_tail, has_rest) = (step.has_provisional_inputs(), is_task && !step.inputs.is_empty());
+    let can_go_back = step.is_cut && has_fallback;
+    let (has_tail, has_rest) = (step.has_provisional_inputs(), is_alone && (can_go_back || !step.inputs.is_empty()));
     // One that died short of where it had been before was not following its inputs there, unless they were new.
     if retries_left == 0 || !(has_tail || has_rest) || (outputs < deaths.furthest && !step.has_redrawn()) {
         return false;
@@ -117,13 +124,19 @@ fn is_spared_by_its_inputs(job: &mut Job, index: u64, outputs: u64) -> bool {
     let is_spared = deaths.exact_reruns < EXACT_RERUNS;
     deaths.exact_reruns = if is_spared { deaths.exact_reruns + 1 } else { 0 };
     if !is_spared {
-        match has_rest && (!has_tail || (deaths.has_forgotten_tail && retries_left == 1)) {
-            true => step.redraw(),
-            false => step.drop_provisional_inputs(),
+        let is_last_chance = retries_left == 1 || deaths.charged >= MAX_RETRIES_ON_TAIL;
+        if has_rest && (!has_tail || (deaths.has_forgotten_tail && is_last_chance)) {
+            if can_go_back {
+                fallback::fall_back(d, id);
+                deaths.has_gone_back = true;
+            }
+            d.tables.jobs.named(id).step_mut(index).redraw();
+        } else {
+            step.drop_provisional_inputs();
         }
         deaths.has_forgotten_tail |= has_tail;
     }
-    *deaths_of(job, index) = deaths;
+    *deaths_of(d.tables.jobs.named(id), index) = deaths;
     is_spared
 }
 

@@ -60,7 +60,7 @@ pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Valu
     let Tables { jobs, objects, .. } = &mut *tables;
     let job = jobs.named(id.job);
     let annex = job.annex.get_or_insert_default();
-    annex.deaths.remove(&id.index);
+    annex.deaths.retain(|index, deaths| *index != id.index || deaths.has_gone_back);
     let earlier = annex.savepoints.remove(&id.index);
     let mut freed: Vec<_> = earlier.iter().flat_map(|earlier| earlier.state.holds()).collect();
 
