@@ -27,8 +27,8 @@ until the next; a timer's debugging traceback has one more frame; and SIGINT's h
 Each branch's clock was at first estimated apart, so a coroutine or a thread was shown an earlier time than another had just seen. A reading is now
 estimated only if nobody else in the process has had a recorded one since the last: `clock_goes_back_between_coroutines.py`.
 
-Still open: an object's hash changes if its `__class__` is set from a class that the worker had loaded before the program, such as `logging.Logger`, to one of the
-program's, or if its class is later given a `__hash__` that calls `object`'s. A set that held it then misses it (`new_class_changes_hash.py`).
+An object's hash changed if its `__class__` was set from a class that the worker had loaded before the program, such as `logging.Logger`, to one of the program's,
+or back. A set that held it then missed it. The assignment now keeps the hash that it had: `new_class_changes_hash.py`.
 
 **Cost.** After sixteen readings at one place, a clock that is read again and again there may be up to 250 µs behind. It still rises with each reading.
 The tape's format changed. Speed was not measured.

@@ -6,6 +6,7 @@ After one node's death every call raised `ActorDiedError`, and the acknowledged 
 |---|---|---|
 | Replied with its CPU time, or sent its PID from a coroutine | Both are recorded: [R2](R2-calls-applied-twice.md), [R3](R3-result-of-another-call.md) | `actor_reporting_cpu_time_dies.py`, `async_actor_reporting_pid_dies.py` |
 | Popped a set of objects | They are hashed by a recorded number. Before Python 3.12 `None` is given the constant hash that it has since, and the template makes its tables again | `actor_with_set_of_objects_dies.py` |
+| Walked a set of bound methods, functions or classes | They are numbered too, unless the worker had them before the program. A method whose owner has a hash of its own, or none, still goes by its address | `actor_with_set_of_callbacks_dies.py` |
 | Recorded 256 MB of turns since it was last at rest | The record has no limit | `async_actor_outgrows_its_record.py` |
 | Inserted into SQLite | A checkpoint goes with the reply, at any size | `actor_with_sqlite_dies.py` |
 | Fetched from a server that had since stopped | The replay makes no connection: [F1](F1-changes-made-again.md) | `actor_dies_if_server_has_gone.py` |

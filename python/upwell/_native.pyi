@@ -118,6 +118,8 @@ class ObjectRef(Generic[_T_co]):
     def _id(self) -> bytes:
         """The 24 bytes of the ID, with no side effect."""
 
+    @property
+    def _is_actor(self) -> bool: ...
     def hex(self) -> str:
         """Pins the object, waits until that and its submission are saved, and returns its ID."""
 
@@ -546,7 +548,7 @@ class Holdings:
     def refs(self) -> list[ObjectRef[Any]]: ...
 
 def hash_none_by_constant() -> None: ...
-def number_plain_objects() -> None:
+def number_plain_objects(older: list[Any]) -> None:
     """Has instances of the classes that are made from now on hashed by a number that a replay repeats."""
 
 def continue_cpu_clocks(process_ns: int, thread_ns: int) -> None:
@@ -561,6 +563,8 @@ class Performer:
         """The listener is called on a thread of its own."""
 
     def is_cancelled(self, step: bytes | None = None) -> bool: ...
+    def take_saved_items(self, step: bytes) -> list[tuple[int, bytes]]:
+        """The place and the fingerprint of each item that earlier attempts yielded, unless they are too many."""
     def act_for(self, step: bytes | None) -> None: ...
     def begin_background(self, driver: str) -> bytes:
         """Returns what an actor's thread is to `act_for` outside its steps. That has a history of what it made."""
@@ -626,7 +630,9 @@ class Session:
     def close(self) -> None:
         """Sends what is pending and says goodbye, without hanging on a dead cluster. Blocked calls raise."""
 
-    def submit(self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]], subject: int = 0) -> Any:
+    def submit(
+        self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]], subject: int | None = None
+    ) -> Any:
         """Submits, and waits for whatever the rules ask: an identity, a save, or nothing (implied, or in a batch).
 
         `needs` are the top-level ref arguments, and may repeat. Large `args` are put, unseen by both ends' Python.

@@ -1,4 +1,4 @@
-# Bug R6: open.
+# Bug R6: fixed.
 """A task has a logger in a set, and then gives it a class of its own. With no fault, the set no longer has the logger,
 since the standard library's classes are hashed by address and the program's by a number."""
 
@@ -14,7 +14,9 @@ def is_still_there():
 
     loggers = {logger := logging.getLogger("app")}
     logger.__class__ = Coloured
-    return logger in loggers
+    loggers.add(own := Coloured("own"))
+    own.__class__ = logging.Logger
+    return logger in loggers and own in loggers
 
 
 def main():

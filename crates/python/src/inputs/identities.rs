@@ -1,15 +1,15 @@
-//! Hashes plain objects by a number that a replay repeats, so that it walks a set of them in the same order.
+//! Hashes plain objects, functions and classes by a number that a replay repeats, so that it walks a set of them in the same order.
 //!
 //! Python hashes them by their address. The numbers are kept beside the objects, until their memory is freed.
 
-use std::ffi::{CStr, c_ulong, c_void};
+use std::ffi::{CStr, c_int, c_ulong, c_void};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{LazyLock, OnceLock};
 
 use parking_lot::Mutex;
 use pyo3::{ffi, intern, prelude::*};
 use upwell_client::Site;
-use upwell_protocol::Map;
+use upwell_protocol::{Map, Set};
 
 use super::recorder;
 
@@ -23,24 +23,51 @@ const BUCKETS: usize = 1 << 14;
 static NUMBERS: LazyLock<Mutex<Map<usize, isize>>> = LazyLock::new(Mutex::default);
 /// How many of those addresses fall in each bucket. Nearly every block that is freed is seen here to have no number.
 static COUNTS: [AtomicU32; BUCKETS] = [const { AtomicU32::new(0) }; BUCKETS];
-static ORIGINALS: OnceLock<(ffi::hashfunc, Free)> = OnceLock::new();
+static ORIGINALS: OnceLock<Originals> = OnceLock::new();
 
-/// For the classes that are made from now on. Instances of older ones may be in sets already.
+struct Originals {
+    hash_by_address: ffi::hashfunc,
+    free_block: Free,
+    set_class: ffi::setter,
+    /// The addresses of the functions and classes that there were. A newer one that is given such an address goes by that too.
+    older: Set<usize>,
+}
+
+/// For the classes and functions that are made from now on, and for those classes' instances. `older` has all the others,
+/// which may be in sets already.
 #[pyfunction]
-pub fn number_plain_objects(py: Python) -> PyResult<()> {
-    let descriptor = py.get_type::<PyAny>().getattr("__dict__")?.get_item("__hash__")?;
-    let (descriptor, domain) =
-        (descriptor.as_ptr().cast::<ffi::PyWrapperDescrObject>(), ffi::PyMemAllocatorDomain::PYMEM_DOMAIN_OBJ);
-    // SAFETY: `object.__hash__` is a slot's wrapper, and the interpreter's lock is held. The allocator is only wrapped.
+pub fn number_plain_objects(py: Python, older: Vec<Bound<PyAny>>) -> PyResult<()> {
+    let own = |class: Bound<PyAny>, name| Ok::<_, PyErr>(class.getattr("__dict__")?.get_item(name)?.as_ptr());
+    let (object, domain) = (py.get_type::<PyAny>().into_any(), ffi::PyMemAllocatorDomain::PYMEM_DOMAIN_OBJ);
+    let method = py.import("types")?.getattr("MethodType")?;
+    let of_objects = own(object.clone(), "__hash__")?.cast::<ffi::PyWrapperDescrObject>();
+    let of_methods = own(method.clone(), "__hash__")?.cast::<ffi::PyWrapperDescrObject>();
+    let class_field = own(object, "__class__")?.cast::<ffi::PyGetSetDescrObject>();
+    // SAFETY: those are two slots' wrappers and a field's descriptor, and the interpreter's lock is held. The allocator and
+    // the field's setter are only wrapped, and whatever exists now keeps its hash.
     unsafe {
         let mut allocator = std::mem::zeroed();
         ffi::PyMem_GetAllocator(domain, &mut allocator);
-        if let Some(originals) = ffi::PyBaseObject_Type.tp_hash.zip(allocator.free)
-            && ORIGINALS.set(originals).is_ok()
-        {
-            allocator.free = Some(free);
-            ffi::PyMem_SetAllocator(domain, &mut allocator);
-            (*descriptor).d_wrapped = hash as *mut c_void;
+        let field = *(*class_field).d_getset;
+        let (Some(hash_by_address), Some(free_block), Some(set_class)) =
+            (ffi::PyBaseObject_Type.tp_hash, allocator.free, field.set)
+        else {
+            return Ok(());
+        };
+        let addresses = older.iter().map(|it| it.as_ptr() as usize).collect();
+        if ORIGINALS.set(Originals { hash_by_address, free_block, set_class, older: addresses }).is_err() {
+            return Ok(());
+        }
+        allocator.free = Some(free);
+        ffi::PyMem_SetAllocator(domain, &mut allocator);
+        (*of_objects).d_wrapped = hash as *mut c_void;
+        (*of_methods).d_wrapped = hash_method as *mut c_void;
+        (*method.as_ptr().cast::<ffi::PyTypeObject>()).tp_hash = Some(hash_method);
+        (*class_field).d_getset = Box::leak(Box::new(ffi::PyGetSetDef { set: Some(change_class), ..field }));
+        for class in older.iter().map(|it| ffi::Py_TYPE(it.as_ptr())) {
+            if is_hashed_by(class, hash_by_address) {
+                (*class).tp_hash = Some(hash);
+            }
         }
     }
     Ok(())
@@ -65,28 +92,99 @@ extern "C" fn free(context: *mut c_void, block: *mut c_void) {
     if count.load(Relaxed) > 0 && NUMBERS.lock().remove(&(block as usize)).is_some() {
         count.fetch_sub(1, Relaxed);
     }
-    ORIGINALS.get().expect("they are kept first").1(context, block)
+    (originals().free_block)(context, block)
 }
 
-unsafe extern "C" fn hash(object: *mut ffi::PyObject) -> isize {
-    // SAFETY: Python calls a slot with its lock held, and with a living object.
-    let (py, by_address, class) = unsafe {
-        (Python::assume_attached(), ORIGINALS.get().expect("they are kept first").0(object), &*ffi::Py_TYPE(object))
-    };
-    if class.tp_hash.is_none_or(|own| own as *const () != hash as *const ()) {
-        return by_address;
-    }
-    let headers = HEADER_FLAGS.iter().filter(|flags| class.tp_flags & **flags != 0).count();
-    let block = object as usize - headers * 2 * size_of::<usize>();
-    if let Some(number) = NUMBERS.lock().get(&block) {
-        return *number;
-    }
-    // SAFETY: a class's name is a C string.
-    let number = next_number(py, unsafe { CStr::from_ptr(class.tp_name) }).unwrap_or(by_address);
+fn originals() -> &'static Originals {
+    ORIGINALS.get().expect("they are kept first")
+}
+
+// SAFETY, for all that follow: Python calls a slot with its lock held, and with a living object.
+
+unsafe fn is_hashed_by(class: *mut ffi::PyTypeObject, function: ffi::hashfunc) -> bool {
+    // SAFETY: as above.
+    unsafe { (*class).tp_hash.is_some_and(|own| own as *const () == function as *const ()) }
+}
+
+unsafe fn block_of(object: *mut ffi::PyObject) -> usize {
+    // SAFETY: as above.
+    let own = unsafe { (*ffi::Py_TYPE(object)).tp_flags };
+    object as usize - HEADER_FLAGS.iter().filter(|flags| own & **flags != 0).count() * 2 * size_of::<usize>()
+}
+
+fn known_number(block: usize) -> Option<isize> {
+    (count_of(block).load(Relaxed) > 0).then(|| NUMBERS.lock().get(&block).copied()).flatten()
+}
+
+fn keep_number(block: usize, number: isize) -> isize {
     *NUMBERS.lock().entry(block).or_insert_with(|| {
         count_of(block).fetch_add(1, Relaxed);
         number
     })
+}
+
+unsafe extern "C" fn hash(object: *mut ffi::PyObject) -> isize {
+    // SAFETY: as above. A class's name is a C string.
+    unsafe {
+        let (block, class, by_address) =
+            (block_of(object), ffi::Py_TYPE(object), (originals().hash_by_address)(object));
+        let is_class = ffi::PyType_Check(object) != 0;
+        if is_class && ffi::PyType_HasFeature(object.cast(), ffi::Py_TPFLAGS_HEAPTYPE) == 0 {
+            return by_address;
+        }
+        if let Some(number) = known_number(block) {
+            return number;
+        }
+        let is_older =
+            (is_class || ffi::PyFunction_Check(object) != 0) && originals().older.contains(&(object as usize));
+        if is_older || !is_hashed_by(class, hash) {
+            return by_address;
+        }
+        let number = next_number(Python::assume_attached(), CStr::from_ptr((*class).tp_name));
+        keep_number(block, number.unwrap_or(by_address))
+    }
+}
+
+/// For an older class, of which a numbered object has become an instance.
+unsafe extern "C" fn hash_unless_numbered(object: *mut ffi::PyObject) -> isize {
+    // SAFETY: as above.
+    unsafe { known_number(block_of(object)).unwrap_or_else(|| (originals().hash_by_address)(object)) }
+}
+
+/// As Python does it, but for the number of the method's owner in place of its address.
+unsafe extern "C" fn hash_method(method: *mut ffi::PyObject) -> isize {
+    unsafe extern "C" {
+        fn PyMethod_Function(method: *mut ffi::PyObject) -> *mut ffi::PyObject;
+        fn PyMethod_Self(method: *mut ffi::PyObject) -> *mut ffi::PyObject;
+    }
+    // SAFETY: as above. Nothing inherits from the class of methods.
+    match unsafe { (hash(PyMethod_Self(method)), ffi::PyObject_Hash(PyMethod_Function(method))) } {
+        (_, -1) => -1,
+        (owner, function) if owner ^ function == -1 => -2,
+        (owner, function) => owner ^ function,
+    }
+}
+
+/// An object keeps its hash, whichever way its two classes would have hashed it.
+unsafe extern "C" fn change_class(
+    object: *mut ffi::PyObject,
+    class: *mut ffi::PyObject,
+    closure: *mut c_void,
+) -> c_int {
+    // SAFETY: as above. Python allows the change only between classes with one layout.
+    unsafe {
+        let was_numbered = is_hashed_by(ffi::Py_TYPE(object), hash);
+        if (originals().set_class)(object, class, closure) != 0 {
+            return -1;
+        }
+        let (block, class) = (block_of(object), ffi::Py_TYPE(object));
+        if !was_numbered && is_hashed_by(class, hash) {
+            keep_number(block, (originals().hash_by_address)(object));
+        } else if known_number(block).is_some() && is_hashed_by(class, originals().hash_by_address) {
+            (*class).tp_hash = Some(hash_unless_numbered);
+        }
+        0
+    }
 }
 
 /// Each class is counted apart in each function, so that what only a cold worker does shifts nothing.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import gc
 import sys
+from types import FunctionType
 from typing import Any
 
 from upwell._native import hash_none_by_constant, lay_out_set, number_plain_objects, set_layout
@@ -12,7 +13,7 @@ from upwell._native import hash_none_by_constant, lay_out_set, number_plain_obje
 def install() -> None:
     if sys.version_info < (3, 12):
         _fix_hash_of_none()
-    number_plain_objects()
+    number_plain_objects([it for it in gc.get_objects() if issubclass(type(it), FunctionType | type)])
 
 
 def _fix_hash_of_none() -> None:
