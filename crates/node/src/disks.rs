@@ -91,7 +91,9 @@ impl Disks {
 
     fn room(&mut self, now: Time, view: &View, space: DiskSpace, said: Room) -> Room {
         self.full_since = self.full_since.or(Some(now)).filter(|_| said == Room::Full);
-        let has_waited = self.full_since.is_some_and(|since| now >= since + RELIEF_DELAY);
+        let mut sharers = self.known.iter().filter(|(_, (_, other))| other.disk == space.disk);
+        let has_waited = self.full_since.is_some_and(|since| now >= since + RELIEF_DELAY)
+            && sharers.all(|(node, _)| view.members.get(node).is_some_and(|it| it.room != Room::Enough));
         let margin_bytes = space.reserve_bytes / 2;
         match said {
             // Unless it has been given a disk that could never have so much.

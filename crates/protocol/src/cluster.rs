@@ -297,10 +297,10 @@ impl View {
             && machines.iter().any(|machine| **machine != leaver.machine)
     }
 
-    /// Whether the machines that have room could hold every copy of a shard.
+    /// Whether the machines that have room are enough for a shard to save. If not for all its copies, it does with fewer.
     pub fn has_room_elsewhere(&self) -> bool {
         let roomy = self.members.values().filter(|it| it.alive && it.duty == Duty::Working && it.room == Room::Enough);
-        roomy.map(|member| &member.info.machine).collect::<Set<_>>().len() >= self.charter.copies.max(1).into()
+        roomy.map(|member| &member.info.machine).collect::<Set<_>>().len() >= self.copies_to_save()
     }
 
     pub fn is_crowded_out(&self, node: NodeId) -> bool {
