@@ -32,5 +32,6 @@ would have changed the log's format, and still needed a rule for which state win
 - A driver that had outlived the power cut went back to the fork, and was told that its session was lost. It now takes no view that lacks a
   member, and resumes at no restarted node that has such a view (`cluster/driver_meets_old_founder_disk.py`). That costs a view at each resumption.
 
-**Left.** A founder on its first disk that hears from nobody cannot know that it is old. If a new machine joins it meanwhile, the two
-answer as an empty cluster until they meet a node of the true one. Until then a new driver or a command may reach either.
+**Still open.** A founder on its first disk that hears from nobody cannot know that it is old. If a new machine joins it meanwhile, the two
+answer as an empty cluster until they meet a node of the true one. Until then a new driver or a command may reach either
+(`cluster/old_founder_disk_answers_alone.py`). Its disk is just that of a new cluster whose only node has restarted, so no rule can tell the two apart.

@@ -24,8 +24,10 @@ messages have changed. Accepting no longer depends on which incarnation promised
 
 **A first attempt** took two offers as enough and did no more. It failed even with five nodes, for the shortened list.
 
-**Left.** Two voters of three need `upwell forget`, since one of two disks may be old. So does a shard with one copy on the missing machine
+**Still open.** Two voters of three (`cluster/power_cut_one_of_three_gone.py`) need `upwell forget`, since one of two disks may be old. So does a shard with one copy on the missing machine
 and another on an empty disk. Two old disks now outvote a good one that is over 3 s late, where before it was waited for.
+Going on with two of three after a timeout would fork the history in silence if one disk were old, the other had
+been left behind, and the third were only late.
 The model does not cover exactly half of the voters going on.
 
 **Found later: the IDs of a forgotten node were refused.** After `upwell forget`, `ObjectRef.from_hex` raised `ValueError` for every ID that
