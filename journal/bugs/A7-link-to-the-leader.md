@@ -17,8 +17,9 @@ version of the program was often right without the fix, since the shard may go t
 **Cost.** Up to four more messages with each ping of a silent node. A shard whose home is slow to catch up changes hands at each eviction.
 Neither is measured. There is a new message.
 
-**Left.** A new node that knows no voter but the leader must reach the leader.
+**A driver with no node on its machine** reached its shard's primary only directly, and waited until the link was mended. Now, when its connection has timed
+out and the primary does not answer, it goes through the last node that did. That node only copies bytes (`runtime/src/net/relay.rs`), and is left if it is declared
+dead. The test is `durability/broken_link_stops_driver_without_node.py`. The driver loses about 15 s, and keeps to the longer way until that connection ends.
+There is a new `Hello`.
 
-Still open: a driver reaches its shard's primary only directly. If its machine has no node, or that node is down, a broken link to that primary
-holds it up until the link is mended, and its warning blames the shard (`durability/broken_link_stops_driver_without_node.py`). Nothing is lost.
-Another node would have to pass its session through, which was not tried.
+**Left.** A new node that knows no voter but the leader must reach the leader.

@@ -5,9 +5,10 @@
 //! hello also carries a *pass*, a nonce and its HMAC under the key, which is cheap to check. It earns a place in the
 //! queue, and nothing else.
 
+use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{io, sync::Arc};
 
 use ring::hmac;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -20,9 +21,9 @@ use rustls::{
     CertificateError, ClientConfig, ClientConnection, DigitallySignedStruct, DistinguishedName, OtherError,
     ServerConfig, ServerConnection, SignatureScheme, StreamOwned,
 };
-use upwell_protocol::codec::FORMAT_VERSION;
+use upwell_protocol::{codec::FORMAT_VERSION, wire::Hello};
 
-use crate::{Error, Fingerprint, Key, random};
+use crate::{Error, Fingerprint, Key, frame, random};
 
 /// A pass travels as the name of a protocol that nobody speaks: this, the nonce, and the HMAC.
 const PASS_PREFIX: &[u8] = b"upwell-pass/";
@@ -99,9 +100,25 @@ impl Tls {
 
     /// Connects and shakes hands. What is left of `timeout` stays on the socket, for each later read and write.
     pub fn dial(&self, endpoint: SocketAddr, timeout: Duration) -> Result<Stream, Error> {
+        self.dial_through(None, endpoint, timeout)
+    }
+
+    /// The same, by way of another node if there is a `relay`.
+    pub fn dial_through(&self, relay: Option<SocketAddr>, to: SocketAddr, timeout: Duration) -> Result<Stream, Error> {
         let deadline = Instant::now() + timeout;
-        let mut socket = TcpStream::connect_timeout(&endpoint, timeout)?;
+        let socket = TcpStream::connect_timeout(&relay.unwrap_or(to), timeout)?;
         socket.set_nodelay(true)?;
+        let mut stream = self.shake_hands(socket, deadline)?;
+        if relay.is_none() {
+            return Ok(stream);
+        }
+        stream.write_all(&frame::encode(&Hello::Relay(to)))?;
+        stream.flush()?;
+        stream.read_exact(&mut [0]).map_err(name_timeout)?;
+        self.shake_hands(stream.sock, deadline)
+    }
+
+    fn shake_hands(&self, mut socket: TcpStream, deadline: Instant) -> Result<Stream, Error> {
         let mut connection = self.connect();
         while connection.is_handshaking() {
             let left = deadline.saturating_duration_since(Instant::now());

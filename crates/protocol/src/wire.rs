@@ -4,6 +4,8 @@
 //! A client on the node's own machine uses its Unix socket, whose very first byte carries the descriptor of the
 //! node's shared memory.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +35,8 @@ pub enum Hello {
     Debug(Box<Inquiry>),
     /// To a voter, for a node that is too busy to answer it. Nothing follows.
     Busy(Peer),
+    /// Answered by one byte. From then on the socket itself is as one to the node at this address.
+    Relay(SocketAddr),
 }
 
 /// Part of a blob. The chunks of one blob come in order.

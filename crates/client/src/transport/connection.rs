@@ -81,8 +81,8 @@ impl Connection {
         shared.chain(self.relay.iter().map(|relay| relay.descriptor()))
     }
 
-    pub fn remote(endpoint: SocketAddr, tls: &Tls, hello: &Hello) -> Result<Self, Error> {
-        let mut stream = tls.dial(endpoint, WELCOME_TIMEOUT)?;
+    pub fn remote(relay: Option<SocketAddr>, endpoint: SocketAddr, tls: &Tls, hello: &Hello) -> Result<Self, Error> {
+        let mut stream = tls.dial_through(relay, endpoint, WELCOME_TIMEOUT)?;
         let (welcome, reader) = greet(&mut stream, hello)?;
         let (tls, socket) = stream.into_parts();
         sockopt::set_socket_keepalive(&socket, true)?;

@@ -1,6 +1,8 @@
 //! Finds the node for a driver. Each node is asked on a thread of its own, so a frozen one holds nothing up.
+//! A primary that is silent is asked through another node, since it may be only the link to it that is broken.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -10,7 +12,7 @@ use upwell_link::{Address, tls::Tls};
 use upwell_protocol::wire::Hello;
 use upwell_protocol::{CallerId, Peer, Set, ShardId, View};
 
-use super::connection::Connection;
+use super::{connection::Connection, status::status_through};
 use crate::threads::alarm::Alarm;
 use crate::{Error, Host, Report, Viewing, status, survey};
 
@@ -23,19 +25,35 @@ const ROUND: Duration = Duration::from_millis(100);
 const NODES_PER_ROUND: usize = 4;
 const NODES_PER_PROBE: usize = 2;
 
-type Answer = (SocketAddr, Result<Report, upwell_link::Error>);
+type Answer = (Route, Result<Report, upwell_link::Error>);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Route {
+    endpoint: SocketAddr,
+    relay: Option<SocketAddr>,
+}
+
+impl From<SocketAddr> for Route {
+    fn from(endpoint: SocketAddr) -> Self {
+        Route { endpoint, relay: None }
+    }
+}
 
 pub struct Scout {
     tls: Tls,
     alarm: Arc<Alarm>,
     /// Every address that has been listed or has been a member's, in the order in which to ask them.
     endpoints: VecDeque<SocketAddr>,
-    asking: Set<SocketAddr>,
+    asking: Set<Route>,
     channel: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
     /// The newest that any node has shown.
     view: View,
     /// The primary to which the driver was last attached.
     attached: Option<Peer>,
+    /// The node through which it was, if any.
+    relay: Option<SocketAddr>,
+    /// The last that answered directly.
+    last_reached: Option<SocketAddr>,
     answered_at: Instant,
 }
 
@@ -60,6 +78,8 @@ impl Scout {
                     channel: mpsc::channel(),
                     view,
                     attached: None,
+                    relay: None,
+                    last_reached: None,
                     answered_at: Instant::now(),
                 };
                 scout.learn_members();
@@ -86,10 +106,15 @@ impl Scout {
         self.ask_next(NODES_PER_PROBE);
     }
 
-    /// Whether any answer so far shows that the cluster has taken the shard from the node that the driver is at.
+    /// Whether any answer so far shows that the cluster has taken the shard from the node that the driver is at, or has
+    /// given up the one that it goes through.
     pub fn has_moved(&mut self, shard: ShardId) -> bool {
         while self.hear(Duration::ZERO).is_some() {}
-        self.view.primary(shard) != self.attached
+        self.view.primary(shard) != self.attached || self.relay.is_some_and(|relay| !self.is_living(relay))
+    }
+
+    fn is_living(&self, address: SocketAddr) -> bool {
+        self.view.living_nodes().any(|info| info.peer.address == address)
     }
 
     /// One round of looking for the shard's primary.
@@ -100,14 +125,30 @@ impl Scout {
         loop {
             let primary = self.view.primary(caller.shard);
             if let Some(primary) = primary.filter(|primary| asked.replace(*primary) != Some(*primary)) {
-                self.ask(primary.address);
+                self.ask(primary.address.into());
             }
-            let (endpoint, Ok(report)) = self.hear(end.saturating_duration_since(Instant::now()))? else { continue };
+            let (route, report) = match self.hear(end.saturating_duration_since(Instant::now()))? {
+                (route, Ok(report)) => (route, report),
+                (Route { endpoint, relay: None }, Err(upwell_link::Error::Io(error)))
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::TimedOut
+                            | ErrorKind::HostUnreachable
+                            | ErrorKind::NetworkUnreachable
+                            | ErrorKind::PermissionDenied
+                    ) && primary.is_some_and(|primary| primary.address == endpoint) =>
+                {
+                    let relay = self.last_reached.filter(|relay| *relay != endpoint && self.is_living(*relay));
+                    self.ask(Route { endpoint, relay });
+                    continue;
+                }
+                _ => continue,
+            };
             let primary = self.view.primary(caller.shard).filter(|primary| primary.node == report.status.node);
-            if primary.is_some_and(|primary| self.remembers(endpoint, primary))
-                && let Some(connection) = self.attach(endpoint, &report, Some(caller))
+            if primary.is_some_and(|primary| self.remembers(route, primary))
+                && let Some(connection) = self.attach(route, &report, Some(caller))
             {
-                self.attached = primary;
+                (self.attached, self.relay) = (primary, route.relay);
                 return Some(connection);
             }
         }
@@ -115,8 +156,8 @@ impl Scout {
 
     /// A founder that has gone on from its first disk has the same ID and address, and would say that the driver's
     /// session is lost. It gives that history up as soon as it meets one of the nodes that it has never heard of.
-    fn remembers(&self, endpoint: SocketAddr, primary: Peer) -> bool {
-        let report = status(endpoint, &self.tls, Viewing::Always, STATUS_TIMEOUT);
+    fn remembers(&self, route: Route, primary: Peer) -> bool {
+        let report = status_through(route.relay, route.endpoint, &self.tls, Viewing::Always, STATUS_TIMEOUT);
         report.ok().and_then(|report| report.status.view).is_some_and(|view| {
             view.living(primary.node).is_some_and(|info| info.peer == primary) || self.has_every_member(&view)
         })
@@ -135,47 +176,48 @@ impl Scout {
             let report = status(address, &self.tls, Viewing::Never, PREFERENCE_GRACE)
                 .ok()
                 .filter(|report| report.status.ready)?;
-            self.attach(address, &report, None)
+            self.attach(address.into(), &report, None)
         });
-        let connection = nearby.or_else(|| self.attach(endpoint, report, None))?;
+        let connection = nearby.or_else(|| self.attach(endpoint.into(), report, None))?;
         self.attached = self.view.primary(connection.welcome.caller.shard);
         Some(connection)
     }
 
-    fn attach(&self, endpoint: SocketAddr, report: &Report, resume: Option<CallerId>) -> Option<Connection> {
+    fn attach(&self, route: Route, report: &Report, resume: Option<CallerId>) -> Option<Connection> {
         let hello = Hello::Driver { resume };
         Connection::local(&report.socket, &hello, None, &self.alarm)
-            .or_else(|_| Connection::remote(endpoint, &self.tls, &hello))
+            .or_else(|_| Connection::remote(route.relay, route.endpoint, &self.tls, &hello))
             .ok()
     }
 
     fn ask_next(&mut self, count: usize) {
         for _ in 0..count.min(self.endpoints.len()) {
-            self.ask(self.endpoints[0]);
+            self.ask(self.endpoints[0].into());
             self.endpoints.rotate_left(1);
         }
     }
 
-    fn ask(&mut self, endpoint: SocketAddr) {
+    fn ask(&mut self, route: Route) {
         let (answers, tls, viewing) = (self.channel.0.clone(), self.tls.clone(), Viewing::After(self.view.version));
-        let ask = move || answers.send((endpoint, status(endpoint, &tls, viewing, STATUS_TIMEOUT))).is_ok();
-        if !self.asking.contains(&endpoint) && thread::Builder::new().spawn(ask).is_ok() {
-            self.asking.insert(endpoint);
+        let status = move || status_through(route.relay, route.endpoint, &tls, viewing, STATUS_TIMEOUT);
+        let ask = move || answers.send((route, status())).is_ok();
+        if !self.asking.contains(&route) && thread::Builder::new().spawn(ask).is_ok() {
+            self.asking.insert(route);
         }
     }
 
     fn hear(&mut self, timeout: Duration) -> Option<Answer> {
-        let (endpoint, mut answer) = self.channel.1.recv_timeout(timeout).ok()?;
-        self.asking.remove(&endpoint);
+        let (route, mut answer) = self.channel.1.recv_timeout(timeout).ok()?;
+        self.asking.remove(&route);
         if let Ok(report) = &mut answer {
-            self.answered_at = Instant::now();
+            (self.answered_at, self.last_reached) = (Instant::now(), Some(route.relay.unwrap_or(route.endpoint)));
             let is_later = |view: &View| view.version > self.view.version && self.has_every_member(view);
             if let Some(view) = report.status.view.take().filter(is_later) {
                 self.view = view;
                 self.learn_members();
             }
         }
-        Some((endpoint, answer))
+        Some((route, answer))
     }
 
     fn learn_members(&mut self) {

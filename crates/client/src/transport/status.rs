@@ -38,7 +38,17 @@ impl Viewing {
 
 /// Asks one node. A frozen one makes this fail after about `timeout`.
 pub fn status(endpoint: SocketAddr, tls: &Tls, viewing: Viewing, timeout: Duration) -> Result<Report, Error> {
-    ask(tls.dial(endpoint, timeout)?, viewing.hello())
+    status_through(None, endpoint, tls, viewing, timeout)
+}
+
+pub(super) fn status_through(
+    relay: Option<SocketAddr>,
+    endpoint: SocketAddr,
+    tls: &Tls,
+    viewing: Viewing,
+    timeout: Duration,
+) -> Result<Report, Error> {
+    ask(tls.dial_through(relay, endpoint, timeout)?, viewing.hello())
 }
 
 /// Gives one node a command. The report is from before the command has had any effect.

@@ -15,7 +15,7 @@ use upwell_node::Input;
 use upwell_protocol::{Duration, Peer, Set, Time, wire::Hello};
 
 use super::connection::{keep_probing, slowness, tune};
-use super::{Connection, Switchboard};
+use super::{Connection, Switchboard, relay};
 use crate::log::Throttle;
 use crate::mailbox::{Event, Mailbox, Meeting};
 use crate::os::threads::{self, Joined, Priority};
@@ -320,6 +320,7 @@ impl Porter {
                 false,
             ) => Meeting::Client { connection, hello },
             (Hello::Busy(peer), false) => return self.mailbox.tell(Input::Busy(peer)),
+            (Hello::Relay(to), false) => return relay::start(connection, to),
             (Hello::Blobs, false) => Meeting::Blobs(connection),
             (Hello::Node(_) | Hello::Worker(_), false) => return,
         }));

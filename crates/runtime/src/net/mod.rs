@@ -6,6 +6,7 @@ mod door;
 mod io_threads;
 mod peers;
 mod receivers;
+mod relay;
 mod senders;
 mod switchboard;
 mod vouching;

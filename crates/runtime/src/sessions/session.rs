@@ -90,7 +90,7 @@ impl Session {
                 (Role::Worker, Input::WorkerStarted(id, variables).into())
             }
             (Hello::Worker(_), Some(process)) => return process.kill(),
-            (Hello::Worker(_) | Hello::Node(_) | Hello::Blobs | Hello::Busy(_), _) => return,
+            (Hello::Worker(_) | Hello::Node(_) | Hello::Blobs | Hello::Busy(_) | Hello::Relay(_), _) => return,
         };
         self.role = role;
         inbox.push(news);
