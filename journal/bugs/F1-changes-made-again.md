@@ -13,15 +13,16 @@ with the worker. A change is synchronised before it is logged as done, or a powe
 **Tests.** The programs of F1 in `tests/bugs/files`, and `tests/recovery/test_outside.py`.
 
 **Holes in that fix.** A replay left out the removal that had made room for a Unix socket, and could not bind it. It now removes the dead socket, if the path was free the first time.
-A command whose variables were bytes raised `TypeError`. Both have tests in `test_outside.py`.
+A command whose variables were bytes raised `TypeError`. A folder that the step had moved, or made only as the parent of another, was missing for native code. All have tests in `test_outside.py`.
 A program that ran ahead did not wait for the two saves, so a node that lost its disk made its last changes again, and a second `rename` raised
 `FileNotFoundError`. It now waits like any other, and pays the cost below: `run_ahead_moves_unsaved.py`.
 
 **Cost.** Two saves and a sync for a change, where a task had none. With three nodes on one disk, at a load of about 60, writing a small file took 13 ms,
 a rename 6.5 ms, a flushed line 5.3 ms, a small read 0.8 ms and a bare append 0.04 ms. Each is the mean of one run of 100 or more. The tape's entries for files, commands and responses have a new format.
 
-**What is left.** An append by `os.write` to a bare descriptor is sent to the log, but waits for no save and no sync. The main job makes one for every call, and
-two saves and a sync would have multiplied its overhead. It is exact through a worker's death, but the last few before a machine's may be made twice.
+**Still open.** An append by `os.write` to a bare descriptor is sent to the log, but waits for no save and no sync. The main job makes one for every call, and
+two saves and a sync would have multiplied its overhead. It is exact through a worker's death, but the last few before a machine's may be made twice
+(`tests/bugs/files/hot_loop_appends_twice.py`). Closing the descriptor now waits, so code that opens it for each line loses at most the one that it was writing.
 
 [The documents](../../docs/inputs.md#changes-are-made-once) list what no engine can give. A `flock` is recorded too, and is taken again if its file was still open. Besides: a child that is waited for in a later call than
 started it, or that may have been talked to in a way that is not recorded, is started again. And code that keeps ending its own process is at last made to forget

@@ -14,5 +14,7 @@ Emptying a temporary database for the replay was tried first. It served no datab
 
 **Cost.** Two saves for a commit, and one for a statement that commits by itself. Rows are fetched a megabyte ahead.
 
+A connection that is made with a `factory` of its own is not recorded, and counts as [native code](F13-native-readers.md).
+
 **What no engine can give.** A death in the act of committing leaves no sign of who made a change. An update whose outcome is the same a second time, or a statement that commits by
 itself, may then be made twice. A transaction that a third party has overtaken is taken to be committed, and the user is told.

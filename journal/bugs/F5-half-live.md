@@ -11,3 +11,6 @@ A task that trained 2 MB of weights trained them twice.
 **Tests.** The programs of F5 in `tests/bugs/files`, and `test_a_large_file_that_has_changed_is_replayed_as_it_was`.
 
 **Cost.** A file that is read is hashed and, if an output follows, copied to the store. See [F1](F1-changes-made-again.md).
+
+**Still open.** A file of over 256 MB that changes before a task's replay is read as it is now: `tests/bugs/files/huge_file_changes_under_a_replay.py`. The user is told.
+Nothing says beforehand which files will change, so the cure is to copy every data set that any task reads to three machines.

@@ -8,4 +8,8 @@
 
 **Tests.** `tests/bugs/durability/long_history_silences_nodes.py`.
 
-**Cost.** As F8. A history of millions of calls, or of very many files of under 32 kB, still moves as one letter.
+**Cost.** As F8.
+
+**A hole in that fix.** With 20,000 files of 30 kB in place of those, and no snapshots, a healthy node was still declared dead. Once a step has put 16 MB on its tape, all
+that is over 512 bytes now goes to the store, and that run loses no node. It is too slow to keep, so its test is
+`test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many`.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import sqlite3
+import threading
 import time
 
 import pytest
@@ -132,3 +133,22 @@ def test_a_death_in_the_act_of_committing_inserts_once(testbed, folder, is_commi
     testbed.kill_node_of("insert")
     assert upwell.get(ref) == 1 and query(folder / "rows.db", "select n from t") == [(1,)]
     assert ["about to commit" in warning for warning in testbed.warnings()] == [True] * is_committed
+
+
+def test_an_actor_with_threads_inserts_once(testbed, folder):
+    @upwell.remote(max_concurrency=4)
+    class Study:
+        def __init__(self):
+            self.database, self.lock = sqlite3.connect(folder / "rows.db", check_same_thread=False), threading.Lock()
+            self.database.execute("create table t (n)")
+
+        def tell(self, number):
+            with self.lock, self.database:
+                return self.database.execute("insert into t values (?)", [number]).lastrowid
+
+    study, rows = Study.remote(), []
+    for kill in testbed.kill_node_of, testbed.kill_worker_of, len:
+        rows += upwell.get([study.tell.remote(len(rows) + number) for number in range(20)])
+        kill("Study")
+    assert sorted(rows) == list(range(1, 61))
+    assert query(folder / "rows.db", "select n from t order by n") == [(number,) for number in range(60)]

@@ -298,11 +298,12 @@ def test_a_pipeline_of_children_is_replayed(testbed):
     assert once(testbed, work)[:2] == (100000, 0)
 
 
-def test_a_task_adds_to_a_map_once(testbed, folder):
-    np.zeros(2, np.int64).tofile(path := folder / "counts")
+@pytest.mark.parametrize("length", [2, 3_000_000])
+def test_a_task_adds_to_a_map_once(testbed, folder, length):
+    np.zeros(length, np.int64).tofile(path := folder / "counts")
 
     def program(sink):
-        np.memmap(path, np.int64, "r+")[1] += 1
+        np.memmap(path, np.int64, "r+")[-1] += 1
         sink.add.remote(None)
         counts = np.memmap(path, np.int64, "r+")
         for number in range(6):
@@ -312,10 +313,10 @@ def test_a_task_adds_to_a_map_once(testbed, folder):
                 time.sleep(0.05)
 
     def add_later():
-        np.memmap(path, np.int64, "r+")[1] += 100
+        np.memmap(path, np.int64, "r+")[-1] += 100
 
     assert run_through_a_death(testbed, 5, program, meanwhile=add_later)[1] == [None, 1, 2, 3, 4, 5, 6]
-    assert np.fromfile(path, np.int64).tolist() == [6, 101]
+    assert np.fromfile(path, np.int64).tolist() == [6, *[0] * (length - 2), 101]
 
 
 def test_a_lock_that_was_held_at_the_death_is_held_again(testbed, folder):
@@ -543,3 +544,42 @@ def test_a_cache_of_joblib_misses_as_it_did(testbed, folder):
         return any(folder.rglob("output.pkl"))
 
     assert run_through_a_death(testbed, 1, program, meanwhile=lambda: until(is_cached)) == (1, ["missed"])
+
+
+def test_an_async_actor_posts_by_httpx_once(testbed):
+    @upwell.remote
+    class Gateway:
+        def __init__(self):
+            import httpx
+
+            self.client, self.numbers = httpx.AsyncClient(), []
+
+        async def ask(self, prompt):
+            async with self.client.stream("POST", url, json=f"{prompt} as a stream") as response:
+                self.numbers.append(json.loads(await response.aread())["number"])
+            self.numbers.append((await self.client.post(url, json=prompt)).json()["number"])
+
+        async def read(self):
+            return self.numbers
+
+    url, posts = serve()
+    gateway = Gateway.remote()
+    for kill in testbed.kill_node_of, testbed.kill_worker_of:
+        upwell.get([gateway.ask.remote(len(posts) + number) for number in range(10)])
+        numbers = upwell.get(gateway.read.remote())
+        kill("Gateway")
+        assert upwell.get(gateway.read.remote()) == numbers
+    assert sorted(numbers) == list(range(len(posts))) == list(range(40))
+
+
+def test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many(testbed, folder):
+    @upwell.remote
+    def is_next_on_tape(count):
+        from upwell._worker.inputs import outside
+
+        for _ in range(count):
+            (folder / "small").read_bytes()
+        return isinstance(outside.keep(bytes(30_000)), bytes)
+
+    (folder / "small").write_bytes(os.urandom(30_000))
+    assert upwell.get([is_next_on_tape.remote(count) for count in (600, 1)]) == [False, True]

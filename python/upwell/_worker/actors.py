@@ -56,8 +56,7 @@ class HostedActor:
     """Every reply may need a checkpoint, and a pickle is far quicker."""
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
-    is_replying = has_begun_hooks = False
-    _has_replayed = _has_unwatched_database = _has_named_cost = False
+    is_replying = has_begun_hooks = _has_named_cost = False
 
     def __init__(
         self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
@@ -185,14 +184,6 @@ class HostedActor:
 
     def note_functions(self, arguments: Iterable[Any]) -> None:
         self.checkpointer.note_functions(arguments)
-
-    def note_replay(self) -> None:
-        """A call that had finished is being run again."""
-        if self._has_replayed:
-            return
-        self._has_replayed = True
-        if self._has_unwatched_database:
-            self._warn("database", checkpoints.explain_database())
 
     def likenesses(self) -> dict[str, Likeness]:
         """Of the plain data in the instance and in its class."""
@@ -345,7 +336,7 @@ class HostedActor:
         if self.watch and self.overlap:
             if self.watch.written_maps:
                 self._warn("maps", checkpoints.explain_map(self.watch.written_maps[0]))
-            self._has_unwatched_database, self.watch = bool(self.watch.databases), None
+            self.watch = None
 
     def _warn(self, topic: str, trouble: str) -> None:
         name = self.cls.__name__

@@ -89,8 +89,6 @@ class Worker:
                 else:
                     if actor.uses_gpu:
                         gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
-                    if actor.recovered and order.finished:
-                        actor.note_replay()
                     if actor.overlap is not None:
                         actor.overlap.start(order, actor.method)
                     else:
@@ -242,8 +240,6 @@ class Worker:
             self._session.exit(f"its constructor could not be run: {_errors.exception_of(failed)}")
         gpus.keep_from_history(self._session)
         actor = self._become_actor(run, adopt(run.code_id), run.code())
-        if run.finished:
-            actor.note_replay()
         positional, keywords = unpack(args, needed)
         actor.construct(*positional, **keywords)
         self._output.owner = actor.settings.description or self._output.owner

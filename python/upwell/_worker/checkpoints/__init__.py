@@ -72,10 +72,3 @@ def explain_map(path: str) -> str:
         f"writes to {path} through a memory map, and cannot be checkpointed with every reply. After a recovery its "
         "last calls would find their own writes already there. Have them assign to the map, and not add to it."
     )
-
-
-def explain_database() -> str:
-    return (
-        "was recovered by running calls again, since it is too busy to be checkpointed with every reply. "
-        "What they had written to its SQLite file may now be there twice, and what they read may have changed."
-    )

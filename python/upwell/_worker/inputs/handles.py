@@ -93,7 +93,7 @@ class Handle:
         self.is_lost = False
         """What the log says was written to it is not there, and is written again."""
         self.is_trace = False
-        """It is a bare descriptor that appends, as hot loops have. It waits for no save and no sync."""
+        """A bare descriptor that appends, as hot loops have. It waits for no save and no sync until it is closed."""
         self._is_new = False
         """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
         self.first_inode = self.inode
@@ -436,7 +436,7 @@ class Handle:
             if is_news and self._unsure and not (thread.run and thread.run.finished and Recorder.is_replaying()):
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
-            is_unsaved = self._is_author or (self._is_exposed and not self.is_trace)
+            is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
                 disks.sync(self.descriptor)
             is_mapped = is_news and self._is_exposed and self._is_readable and _is_mapped(self.inode)

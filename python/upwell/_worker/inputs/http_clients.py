@@ -5,20 +5,24 @@ A response is logged whole, once it has been read. One that was half read at the
 
 from __future__ import annotations
 
+import _thread
 import contextlib
+import functools
 import socket
 import types
 import zlib
-from collections.abc import AsyncIterator, Generator, Iterator
+from collections.abc import AsyncIterator, Callable, Generator, Iterator
 from typing import Any
 
 from upwell._native import Recorder
+from upwell._process import process
 from upwell._recording import site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import branches, outside, responses, sites
 from upwell._worker.inputs.outside import Request
 
 _EXTENSIONS = "http_version", "reason_phrase"
+_IS_STREAMED = "upwell_is_streamed"
 
 
 def install() -> None:
@@ -31,15 +35,21 @@ class _Exchange:
         """Headers may hold a secret that is not recorded, so only a request that can be repeated is known by them."""
         self._is_change, self._branch = method not in responses.SAFE_METHODS, Recorder.branch()
         what = method, str(url), zlib.crc32(body), self._is_change or headers
-        self._request: Request | None = Request(site_of(sites.at(frame, "http"), what))
+        self._request: Request | None = frame and Request(site_of(sites.at(frame, "http"), what))
         self.past: tuple[Any, list[bytes]] | None = None
         """The head of the response, and the pieces of its body."""
         self.head: Any = None
         self._pieces: list[bytes] = []
         self._size_bytes = 0
-        if self._request.is_logged:
-            self.past, self._request = self._request.outcome(), None
-        if self.past is None:
+        self.error: Exception | None = None
+        """Of the earlier attempt."""
+        if self._request and self._request.is_logged:
+            try:
+                self.past = self._request.outcome()
+            except Exception as error:
+                self.error = error
+            self._request = None
+        if not self.past and not self.error:
             outside.save_news()
 
     @contextlib.contextmanager
@@ -98,11 +108,54 @@ def _is_logged(host: str, headers: Any) -> bool:
     return not is_large and "Upgrade" not in headers and not responses.may_be_helper(host)
 
 
-def _is_on_own_loop() -> bool:
-    """An async actor's own loop records each time that it was woken, and a replay must wake it in the same way."""
+def _is_on_actors_loop() -> bool:
+    """That records each time that it was woken, and a replay must wake it in the same way."""
     import asyncio
 
-    return asyncio._get_running_loop() is not None and branches.has_own_loop()
+    is_recorded = process.actor and process.actor.background and process.actor.background.turns.is_recorded
+    return bool(is_recorded and asyncio._get_running_loop() and not branches.has_own_loop())
+
+
+@functools.cache
+def _relay() -> Any:
+    import asyncio
+
+    loop = asyncio.SelectorEventLoop()
+    _thread.start_new_thread(loop.run_forever, ())
+    return loop
+
+
+async def _live(work: Callable[[], Any] | None) -> Any:
+    """Awaits what `work` returns, which a replay lacks. An actor's loop leaves it to another, and is woken once."""
+    import asyncio
+
+    if not _is_on_actors_loop():
+        return await _unrecorded(work()) if work else None
+    loop, tasks = asyncio.get_running_loop(), []
+    future = loop.create_future()
+
+    def deliver(future: Any, task: Any) -> None:
+        error = task and not task.cancelled() and task.exception()
+        if not future.done():
+            future.set_exception(error) if error else future.set_result(task and task.result())
+
+    def begin() -> None:
+        async def run() -> Any:
+            return await work()  # type: ignore[misc]
+
+        tasks.append(asyncio.Task(run()))
+        tasks[0].add_done_callback(lambda task: task.cancelled() or loop.call_soon_threadsafe(deliver, future, task))
+
+    if work is None:
+        loop.call_soon_threadsafe(deliver, future, None)
+        return await future
+    with unrecorded():
+        _relay().call_soon_threadsafe(begin)
+    try:
+        return await future
+    except asyncio.CancelledError:
+        _relay().call_soon_threadsafe(lambda: tasks[0].cancel())
+        raise
 
 
 def _adapt_httpx(httpx: Any) -> None:
@@ -127,12 +180,14 @@ def _adapt_httpx(httpx: Any) -> None:
         async def __aiter__(self) -> AsyncIterator[bytes]:
             if self._exchange.past:
                 for piece in self._exchange.past[1]:
+                    await _live(None)
                     yield piece
+                await _live(None)
                 return
             pieces = aiter(self._live)
             while True:
                 with self._exchange.failing():
-                    piece = await _unrecorded(anext(pieces, None))
+                    piece = await _live(lambda: anext(pieces, None))
                 if piece is None:
                     return
                 yield self._exchange.add(piece)
@@ -145,15 +200,15 @@ def _adapt_httpx(httpx: Any) -> None:
 
         async def aclose(self) -> None:
             self._exchange.end()
-            if self._live:
-                await _unrecorded(self._live.aclose())
+            await _live(self._live and self._live.aclose)
 
     def begin(frame: Any, request: Any) -> _Exchange:
         return _Exchange(frame, request.method, request.url, request.headers.raw, request.content)
 
     def respond(exchange: _Exchange, live: Any = None) -> Any:
-        if live is None:
-            assert exchange.past
+        if exchange.error:
+            raise exchange.error
+        if exchange.past:
             status, headers, extensions = exchange.past[0]
             return httpx.Response(status, headers=headers, stream=Stream(exchange, None), extensions=extensions)
         extensions = {name: value for name, value in live.extensions.items() if name in _EXTENSIONS}
@@ -164,22 +219,45 @@ def _adapt_httpx(httpx: Any) -> None:
         if not (asker := outside.asker()) or not _is_logged(request.url.host, request.headers):
             return real(self, request)
         request.read()
-        if (exchange := begin(asker[0], request)).past:
+        if (exchange := begin(asker[0], request)).past or exchange.error:
             return respond(exchange)
         with exchange.failing(), unrecorded():
             return respond(exchange, real(self, request))
 
     async def handle_async(self: Any, request: Any) -> Any:
-        if not (asker := outside.asker()) or not _is_on_own_loop() or not _is_logged(request.url.host, request.headers):
+        async def fetch() -> Any:
+            """Unless its user wants a stream, the body comes with the head, so no replay meets half of it."""
+            response = await real_async(self, request)
+            if request.extensions.get(_IS_STREAMED) is False:
+                async with contextlib.aclosing(response.stream) as pieces:
+                    response.stream = httpx.ByteStream(b"".join([piece async for piece in pieces]))
+            return response
+
+        asker = outside.asker() if _is_logged(request.url.host, request.headers) else None
+        if not asker and not _is_on_actors_loop():
             return await real_async(self, request)
         await request.aread()
-        if (exchange := begin(asker[0], request)).past:
-            return respond(exchange)
+        exchange = begin(asker and asker[0], request)
+        if exchange.past or exchange.error:
+            return respond(exchange, await _live(None))
         with exchange.failing():
-            return respond(exchange, await _unrecorded(real_async(self, request)))
+            return respond(exchange, await _live(fetch))
+
+    async def send(self: Any, request: Any, *, real: Any = httpx.AsyncClient.send, **options: Any) -> Any:
+        request.extensions[_IS_STREAMED] = bool(options.get("stream"))
+        return await real(self, request, **options)
+
+    def closing(real: Any) -> Any:
+        async def close(self: Any, *args: Any) -> None:
+            await _live(lambda: real(self, *args))
+
+        return close
 
     sites.replace(httpx.HTTPTransport, "handle_request", handle)
     sites.replace(httpx.AsyncHTTPTransport, "handle_async_request", handle_async)
+    sites.replace(httpx.AsyncClient, "send", send)
+    for name in "aclose", "__aexit__":
+        sites.replace(httpx.AsyncHTTPTransport, name, closing(getattr(httpx.AsyncHTTPTransport, name)))
 
 
 def _adapt_aiohttp(aiohttp: Any) -> None:
@@ -209,11 +287,13 @@ def _adapt_aiohttp(aiohttp: Any) -> None:
         return aiohttp.connector.Connection(connector, request.connection_key, protocol, loop)
 
     async def connect(self: Any, req: Any, *args: Any, **keywords: Any) -> Any:
-        if not (asker := outside.asker()) or not _is_on_own_loop() or not _is_logged(req.url.host, req.headers):
+        if not (asker := outside.asker()) or not branches.has_own_loop() or not _is_logged(req.url.host, req.headers):
             return await real(self, req, *args, **keywords)
         body = getattr(req.body, "_value", req.body)
         headers = list(req.headers.items())
         exchange = _Exchange(asker[0], req.method, req.url, headers, body if isinstance(body, bytes) else b"")
+        if exchange.error:
+            raise exchange.error
         if exchange.past:
             return await _unrecorded(connect_again(self, req, exchange.past[1]))
         with exchange.failing():

@@ -12,6 +12,7 @@ import functools
 import io
 import mmap
 import os
+import pickle
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
@@ -23,8 +24,9 @@ from upwell._worker.inputs import clocks, outside
 
 MAX_BYTES = 8 << 20
 """Of a map. It is copied for every call."""
-_MAX_TASK_BYTES = 128 << 10
-"""A task has no checkpoint with each reply, so its copies add up."""
+_MAX_TASK_BYTES = 32 << 20
+"""A task's is copied once, and then searched for changes at each wait."""
+_BLOCK_BYTES = 256 << 10
 _WORD_BYTES = 8
 _FIXED, _SYNCHRONOUSLY = 0x10, 0x4
 _MAX_SLEEPS = 100
@@ -34,6 +36,8 @@ paths: set[str] = set()
 """Of the files that may be mapped."""
 
 _views: list[_View] = []
+_saved: dict[tuple[str, int], bytearray] = {}
+"""What each map held as the stretch began. Only the pages that have changed since are saved for the next."""
 _call: tuple[int, bool] | None = None
 """The thread of the running call, and whether an earlier attempt had finished that."""
 _sleeps = 0
@@ -48,44 +52,65 @@ class _Region(NamedTuple):
 
 
 class _View:
-    def __init__(self, region: _Region, content: bytes) -> None:
-        self._region, self._content = region, content
+    def __init__(self, region: _Region, content: bytearray) -> None:
+        self.region, self.size_bytes, self._content = region, len(content), bytearray(content)
         self._memory = io.FileIO(os.memfd_create("view"), "r+")
         self._memory.truncate(region.size_bytes)
         self._memory.write(content)
+        self._present = mmap.mmap(self._memory.fileno(), region.size_bytes, access=mmap.ACCESS_READ)
+        """The code may close its own map at any time."""
         self._file = io.FileIO(region.path, "r+")
         _map(region.address, region.size_bytes, self._memory, 0)
 
     def beneath(self, region: _Region) -> _Region:
         """What the region would be without this view."""
         is_own = region.path.startswith("/memfd:view") and region.inode == os.fstat(self._memory.fileno()).st_ino
-        return region._replace(path=self._region.path, offset=self._region.offset + region.offset) if is_own else region
+        return region._replace(path=self.region.path, offset=self.region.offset + region.offset) if is_own else region
 
     def settle(self) -> None:
         """The lost attempt got further than this, so what has been written so far has reached the file."""
-        self._content = os.pread(self._memory.fileno(), len(self._content), 0)
+        _apply(_changed_pages(self._content, self._present), self._content)
+
+    def show(self, content: bytearray) -> None:
+        self.settle()
+        for start, page in _changed_pages(self._content, content).items():
+            self._memory.seek(start)
+            self._memory.write(page)
+            self._content[start : start + len(page)] = page
 
     def end(self, *, is_news: bool) -> None:
-        """The code may have closed the map meanwhile."""
-        with self._file, self._memory:
-            now = os.pread(self._memory.fileno(), len(self._content), 0) if is_news else self._content
-            for start, end in _differences(self._content, now):
-                self._file.seek(self._region.offset + start)
-                self._file.write(now[start:end])
+        with self._file, self._memory, self._present:
+            for at, page in _changed_pages(self._content, self._present).items() if is_news else ():
+                for start, end in _differences(self._content[at : at + len(page)], page):
+                    self._file.seek(self.region.offset + at + start)
+                    self._file.write(page[start:end])
             for region in _regions():
                 if (it := self.beneath(region)) is not region:
                     _map(it.address, it.size_bytes, self._file, it.offset)
 
 
-def _differences(old: bytes, new: bytes) -> Iterator[tuple[int, int]]:
-    for page in range(0, len(old), mmap.PAGESIZE):
-        if old[page : page + mmap.PAGESIZE] != new[page : page + mmap.PAGESIZE]:
-            start = None
-            for at in range(page, page + mmap.PAGESIZE + 1, _WORD_BYTES):
-                differs = at < page + mmap.PAGESIZE and old[at : at + _WORD_BYTES] != new[at : at + _WORD_BYTES]
-                if start is not None and not differs:
-                    yield start, at
-                start = (at if start is None else start) if differs else None
+def _changed_pages(old: bytearray, new: Any) -> dict[int, bytes]:
+    def changed(start: int, end: int, step: int) -> Iterator[tuple[int, int]]:
+        spans = ((at, min(at + step, end)) for at in range(start, end, step))
+        return (span for span in spans if not old.startswith(view[slice(*span)], span[0]))
+
+    with memoryview(new) as whole, whole.cast("B") as view:
+        pages = (page for block in changed(0, len(old), _BLOCK_BYTES) for page in changed(*block, mmap.PAGESIZE))
+        return {start: bytes(view[start:end]) for start, end in pages}
+
+
+def _apply(pages: dict[int, bytes], content: bytearray) -> None:
+    for start, page in pages.items():
+        content[start : start + len(page)] = page
+
+
+def _differences(old: bytearray, new: bytes) -> Iterator[tuple[int, int]]:
+    start = None
+    for at in range(0, len(new) + _WORD_BYTES, _WORD_BYTES):
+        differs = old[at : at + _WORD_BYTES] != new[at : at + _WORD_BYTES]
+        if start is not None and not differs:
+            yield start, at
+        start = (at if start is None else start) if differs else None
 
 
 @functools.cache
@@ -143,6 +168,7 @@ def end_call() -> None:
     global _call
     if _call:
         _end_views(is_news=not _call[1])
+        _saved.clear()
         _call = None
 
 
@@ -150,19 +176,59 @@ def _end_stretch() -> tuple[int, tuple[Any] | None]:
     """Returns the site of the next, and what the maps held as that began, if an earlier attempt came so far."""
     site = site_of("maps", sorted(_mapped()))
     past = recall(site)
-    _end_views(is_news=not past and not Recorder.is_replaying())
+    if not past:
+        _end_views(is_news=not Recorder.is_replaying())
     return site, past
 
 
 def _begin_stretch(site: int, past: tuple[Any] | None) -> None:
     mapped = _mapped()
+    for key in _saved.keys() - (past[0] if past else mapped or _saved).keys():
+        del _saved[key]
     if past:
-        contents = {key: outside.fetch(entry) for key, entry in past[0].items() if key in mapped}
-        _views.extend(_View(mapped[key], content) for key, content in contents.items() if content is not None)
+        for key, entry in past[0].items():
+            _load(key, entry)
+        _show_saved(mapped)
     elif mapped:
         _sync(mapped)
-        record(site, {key: outside.keep(_content_of(region)) for key, region in mapped.items()})
+        record(site, {key: _save(key, region) for key, region in mapped.items()})
         outside.save()
+
+
+def _save(key: tuple[str, int], region: _Region) -> tuple[bool, bytes | outside.Summary]:
+    """Returns whether it is saved whole, and its entry."""
+    present = _content_of(region)
+    if is_whole := key not in _saved or len(_saved[key]) != len(present):
+        _saved[key] = bytearray(present)
+        return is_whole, outside.keep(bytes(_saved[key]))
+    _apply(pages := _changed_pages(_saved[key], present), _saved[key])
+    return is_whole, outside.keep(pickle.dumps(pages))
+
+
+def _load(key: tuple[str, int], entry: tuple[bool, bytes | outside.Summary]) -> None:
+    is_whole, content = entry[0], outside.fetch(entry[1])
+    if content is None:  # The store had no room for it.
+        _saved.pop(key, None)
+    elif is_whole:
+        _saved[key] = bytearray(content)
+    elif key in _saved:
+        _apply(pickle.loads(content), _saved[key])
+
+
+def _show_saved(mapped: dict[tuple[str, int], _Region]) -> None:
+    """A view is costly to make, so one that is still in place is kept."""
+    shown = {key: region for key, region in mapped.items() if key in _saved}
+    in_place = {region.address for region in _regions() if region.path.startswith("/memfd:view")}
+    for view in list(_views):
+        key = view.region.path, view.region.offset
+        is_same = key in shown and shown[key][:2] == view.region[:2] and view.region.address in in_place
+        if is_same and view.size_bytes == len(_saved[key]):
+            view.show(_saved[key])
+            del shown[key]
+        else:
+            _views.remove(view)
+            view.end(is_news=False)
+    _views.extend(_View(region, _saved[key]) for key, region in shown.items())
 
 
 def _sync(mapped: dict[tuple[str, int], _Region]) -> None:
@@ -171,10 +237,10 @@ def _sync(mapped: dict[tuple[str, int], _Region]) -> None:
         _libc().msync(ctypes.c_void_p(region.address), ctypes.c_size_t(region.size_bytes), _SYNCHRONOUSLY)
 
 
-def _content_of(region: _Region) -> bytes:
+def _content_of(region: _Region) -> Any:
     with unrecorded():
         size_bytes = os.stat(region.path).st_size
-    return ctypes.string_at(region.address, max(min(region.size_bytes, size_bytes - region.offset), 0))
+    return (ctypes.c_char * max(min(region.size_bytes, size_bytes - region.offset), 0)).from_address(region.address)
 
 
 def _end_views(*, is_news: bool) -> None:

@@ -15,7 +15,7 @@ from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
 from upwell._native import Performer, Recorder
-from upwell._process import attached
+from upwell._process import attached, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import sites
 from upwell._worker.inputs.sites import Author
@@ -24,7 +24,9 @@ from upwell._worker.overlap.spawning import here
 T = TypeVar("T")
 
 _INLINE_BYTES = 32 << 10
-"""What is larger goes to the object store."""
+"""What is larger goes to the object store..."""
+_MAX_TAPED_BYTES, _LATE_INLINE_BYTES = 16 << 20, 512
+"""...as nearly all does once a step has put this much on its tape, since that moves between nodes in one piece."""
 _RUNNERS = "/inputs/branches.py", "/inputs/completions.py", "/overlap/", "/serving.py", "/performance.py"
 """These parts of the engine call the user's functions, and `os.remove` may be one."""
 _GO_BETWEENS = "_open_object", "_run_command"
@@ -32,6 +34,8 @@ _GO_BETWEENS = "_open_object", "_run_command"
 _SOURCE_READERS = "/inspect.py", "/linecache.py"
 _TOUCHED = site_of("outside")
 
+_taped: tuple[bytes | None, int] = None, 0
+"""The latest step, and how much it has put on its tape."""
 _bytes_read = 0
 _is_unrecorded = False
 
@@ -69,8 +73,20 @@ def keep(content: bytes) -> bytes | Summary:
     if len(content) > Recorder.room_bytes():
         touch_unrecorded()
         return Summary.of(content)
-    kept = Recorder.keep(content) if len(content) > _INLINE_BYTES else None
+    kept = _store_if_large(content)
     return Summary.of(content, kept) if kept else content
+
+
+def _store_if_large(content: bytes) -> str | None:
+    global _taped
+    if len(content) <= _LATE_INLINE_BYTES:
+        return None
+    step = thread.run.id if thread.run else _taped[0]
+    taped_bytes = _taped[1] if step == _taped[0] else 0
+    if len(content) > _INLINE_BYTES or taped_bytes > _MAX_TAPED_BYTES:
+        return Recorder.keep(content)
+    _taped = step, taped_bytes + len(content)
+    return None
 
 
 def fetch(entry: bytes | Summary) -> bytes | None:
@@ -123,7 +139,7 @@ class Request:
             whole = pickle.dumps(entry)
         except Exception:  # It has a path of a class that only this process knows.
             return touch_unrecorded()
-        kept = Recorder.keep(whole) if len(whole) > _INLINE_BYTES else None
+        kept = _store_if_large(whole)
         Recorder.record(self._site, pickle.dumps(_Large(kept)) if kept else whole)
         if self.was_begun:
             save()
