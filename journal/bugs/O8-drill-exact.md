@@ -6,4 +6,5 @@ match. They are now listed as `not compared`.
 Test: `tests/bugs/commands/drill_calls_uncompared_exact.py`. `tests/recovery/test_drill.py` required "exact" of an undeclared
 task, and now requires "not compared".
 
-A drill still turns snapshots off, so it does not try a recovery from one.
+A drill also turned snapshots off, so it never tried the recovery that most actors get. It now asks for the kind of checkpoint that the
+actor would have anyway: `test_an_actor_comes_back_from_images_as_it_would_on_a_cluster`.

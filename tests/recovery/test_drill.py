@@ -14,8 +14,8 @@ from support import unreplayable
 """
 
 
-def drill(source):
-    done = run_upwell("run", "--drill", "--cpus", 2, "-c", PREAMBLE + textwrap.dedent(source))
+def drill(source, *arguments):
+    done = run_upwell("run", "--drill", "--cpus", 2, "-c", PREAMBLE + textwrap.dedent(source), *arguments)
     rows = re.findall(r"^  (\w+) +(exact|not compared|not exercised|[A-Z]+) +(.*)", done.stderr, re.MULTILINE)
     return done, {subject: (word, reason) for subject, word, reason in rows}
 
@@ -47,6 +47,29 @@ def test_a_sound_program_passes_and_what_was_not_exercised_is_named():
     assert verdicts["fill"][0] == "not compared"  # It is not declared, so it may give another result.
     assert verdicts["fill"][1].startswith("1 of its workers and 1 of its nodes died")
     assert (verdicts["Log"][0], verdicts["Idle"][0]) == ("exact", "not exercised")
+
+
+def test_an_actor_comes_back_from_images_as_it_would_on_a_cluster(tmp_path):
+    done, verdicts = drill(
+        """
+        @ray.remote
+        class Reader:
+            def __init__(self):
+                self.rows = (row for row in range(100))  # No pickle holds this.
+
+            def read(self, path):
+                self.last = next(self.rows)
+                with ray.unrecorded(), open(path, "a") as runs:
+                    print(self.last, file=runs)
+
+        reader = Reader.remote()
+        ray.get([reader.read.remote(sys.argv[1]) for _ in range(45)])
+    """,
+        tmp_path / "runs",
+    )
+    assert (done.returncode, list(verdicts), verdicts["Reader"][0]) == (0, ["Reader"], "exact"), done.stderr
+    # Four processes die. Without an image, the successor of each would run the first call again.
+    assert (tmp_path / "runs").read_text().split().count("0") < 5
 
 
 def test_a_difference_fails_it_even_if_no_reply_shows_it():

@@ -20,6 +20,7 @@ from upwell._native import Run
 from upwell._process import process
 from upwell._recording import unrecorded
 from upwell._serialization import loads, received
+from upwell._worker.snapshots.machines import check_snapshot
 
 if TYPE_CHECKING:
     from upwell._native import Session
@@ -54,6 +55,14 @@ class Probe:
         self._next_round: dict[str, int] = {}
         self._calls = 0
         self._taken = threading.local()
+        process.snapshot_hooks.append(self)
+
+    def before_snapshot(self) -> list[int]:
+        return []
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        if is_restored:
+            self._calls = 0
 
     def next_order(self) -> Any:
         order = self._session.next_order()
@@ -62,15 +71,17 @@ class Probe:
             self._before_call(process.actor, order)
         return order
 
+    def wants_checkpoint(self, actor: HostedActor) -> bool:
+        """Of the kind that the actor would have anyway, with the reply of the call that is ending."""
+        return any(it.is_checkpointed and it.calls == self._calls for it in self._due(actor.cls.__name__))
+
     def finish(self, results: list[Any], checkpoint: Any, digest_of: Any) -> None:
         run, actor = getattr(self._taken, "run", None), process.actor
         self._taken.run = None
-        if run and run.kind == "task":
+        if run and run.kind == "task" and run.label != check_snapshot.__name__:
             self._after_task(run, results)
         elif run and actor and not run.finished:
             self._note_actor(actor, run)
-            is_last = any(it.is_checkpointed and it.calls == self._calls for it in self._due(actor.cls.__name__))
-            checkpoint = checkpoint or (actor.save() if is_last and not actor.overlap else None)
         self._session.finish(results, checkpoint, digest_of)
 
     @unrecorded()

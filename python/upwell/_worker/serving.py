@@ -59,11 +59,12 @@ class Worker:
         """How often each function that has `max_calls` has been run here."""
         self._orders: Session | Probe = self._session
         """Gives the orders, and takes their answers."""
+        self._probe: Probe | None = None
         if drill := os.environ.pop(_drill.VARIABLE, None):
             from upwell._drill import probe
 
-            self._orders = probe.Probe(self._session, drill)
-        self.snapshots = Snapshotter(self._session, is_wanted=not drill)
+            self._orders = self._probe = probe.Probe(self._session, drill)
+        self.snapshots = Snapshotter(self._session)
         interruptions.listen(self._performer)
 
     def serve(self) -> NoReturn:
@@ -211,6 +212,8 @@ class Worker:
                 actor.is_due_at_birth(run) if kind == "constructor" else made.has_news and actor.look_for_shared_files()
             )
             is_due = is_due or actor.settings.checkpoint == "every_call"
+            if self._probe is not None and not is_due:
+                is_due = self._probe.wants_checkpoint(actor)
             if actor.uses_gpu and not is_due:
                 is_due = actor.is_due_for_gpu(run)
             if actor.watch is not None and not is_due:

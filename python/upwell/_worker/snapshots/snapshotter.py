@@ -48,11 +48,11 @@ _TURNED_OFF = "snapshots are turned off"
 
 
 class Snapshotter:
-    def __init__(self, session: Session, *, is_wanted: bool) -> None:
+    def __init__(self, session: Session) -> None:
         self.is_in_use = False
         """It has met a long step, or an actor that cannot be pickled."""
         self.capturer = Capturer(session)
-        self._is_wanted = is_wanted and self.capturer.saves
+        self._is_wanted = self.capturer.saves
         self._session = session
         self._performer = Performer(session)
         self._writing = Writing(session, self.capturer)
