@@ -10,4 +10,5 @@
 
 **Cost.** One more Python call for each small value. Not measured.
 
-**What is left.** Submitting a generator still calls the few lines of `ObjectRefGenerator.__init__` from Rust.
+A daemon thread that was submitting generators still aborted seven times in eight, since Rust makes each `ObjectRefGenerator`. Such a thread
+now stays where it is: `tests/bugs/calls/driver_aborts_amid_generators.py`.

@@ -10,7 +10,7 @@ use upwell_client::{self as client, Error, Outgoing, RECONNECT_TIMEOUT, Worker};
 use upwell_protocol::session::{NodeReport, Warning};
 use upwell_protocol::{Flow, Layout, Set, Variables, codec};
 
-use crate::host::{Interpreter, OrRaise};
+use crate::host::{Interpreter, OrRaise, call_or_stay};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
@@ -117,7 +117,7 @@ impl Session {
             0 | 1 => made.next().into_bound_py_any(py),
             _ if let Some(flow) = recipe.0.stream() => {
                 let generator = py.import("upwell._generators")?.getattr("ObjectRefGenerator")?;
-                generator.call1((made.next(), made.next(), flow == Flow::Paced))
+                call_or_stay(&generator, &(made.next(), made.next(), flow == Flow::Paced).into_pyobject(py)?, None)
             }
             _ => PyList::new(py, made).map(Bound::into_any),
         }
