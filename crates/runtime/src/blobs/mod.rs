@@ -282,3 +282,29 @@ impl Drop for Blobs {
         self.store.close();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::net::UnixListener;
+
+    use upwell_protocol::{CallerId, Epoch, ShardId, TaskId};
+
+    use super::*;
+
+    #[test]
+    fn a_second_file_of_a_blob_that_cannot_be_opened_costs_no_other_blob() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, poll) = (Folder::open(dir.path()).unwrap(), mio::Poll::new().unwrap());
+        let caller = CallerId { shard: ShardId(0), epoch: Epoch(1), serial: 0 };
+        let ids = [0, 1].map(|position| BlobId { task: TaskId { caller, position } });
+        for suffix in 0..2 {
+            // A socket can be listed, and is not damaged.
+            UnixListener::bind(dir.path().join("socket")).unwrap();
+            fs::rename(dir.path().join("socket"), folder.blobs().join(format!("{}-{suffix}", ids[0]))).unwrap();
+        }
+        fs::write(folder.blobs().join(format!("{}-0", ids[1])), "bytes").unwrap();
+        let (mailbox, _mail) = Mailbox::new(poll.registry(), mio::Token(0)).unwrap();
+        assert!(Blobs::open(Some(&folder), 1 << 20, mailbox).unwrap().contains(ids[1]));
+    }
+}
