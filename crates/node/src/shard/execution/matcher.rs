@@ -385,6 +385,12 @@ mod tests {
     }
 
     #[test]
+    fn the_next_answer_is_not_given_to_another_question() {
+        let (first, second) = ((MAIN, 1, 1), (MAIN, 2, 2));
+        assert_eq!(matches(&[first, second], [(MAIN, 3, 3), second, first]), [None, Some(1), Some(0)]);
+    }
+
+    #[test]
     fn a_guess_is_taken_back_when_the_logged_call_comes_after_all() {
         let logged = [(MAIN, 1, 1), (MAIN, 2, 1), (MAIN, 3, 1)];
         let in_order = [8, 9, 1, 2, 3].map(|question| (MAIN, question, 1));

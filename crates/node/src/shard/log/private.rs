@@ -58,3 +58,24 @@ impl PrivateChildren {
         children.iter().for_each(|child| _ = self.0.remove(child));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use upwell_protocol::{CallerId, Epoch, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn a_child_whose_ref_gets_out_before_it_is_read_is_shown_to_nobody_unsaved() {
+        let caller = CallerId { shard: ShardId(0), epoch: Epoch(1), serial: 0 };
+        let [kept, shared, read] = [0, 1, 2].map(|position| TaskId { caller, position });
+        let mut children = PrivateChildren::default();
+        [kept, shared, read].into_iter().for_each(|child| children.add(child));
+        children.note_request(&Op::Get(vec![kept.result(0)]));
+        children.note_read(read);
+        [shared, read].into_iter().for_each(|child| children.note_request(&Op::Pin(child.result(0))));
+        children.note_read(shared);
+        assert_eq!([kept, shared, read].map(|child| children.may_show_to_holder(child)), [true, false, true]);
+        assert_eq!([kept, shared, read].map(|child| children.may_show_as_argument(child)), [false, false, true]);
+    }
+}
