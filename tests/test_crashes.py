@@ -198,3 +198,16 @@ def test_a_bad_call_fails_alone_though_others_are_running(ending, kind):
     with pytest.raises(ActorUnavailableError):
         get(bad)
     assert get(sound) == ["served"] * 5
+
+
+def test_a_brief_task_that_ends_its_worker_has_no_more_retries_than_another(tmp_path):
+    @remote(max_retries=2)
+    def brief(tally=None):
+        return tally and attempt(tally) and crash()
+
+    for round_ in range(3):
+        for _ in range(200):
+            get(brief.remote())
+        with pytest.raises(WorkerCrashedError):
+            get(brief.remote(tmp_path / str(round_)))
+        assert (tmp_path / str(round_)).read_text() == "..."

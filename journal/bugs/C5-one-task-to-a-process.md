@@ -31,7 +31,8 @@ scheduled like any task. The figures in `docs/` that rest on kept children were 
 
 With every child going through its node, the message that says a task has begun took a third more of the nodes' CPU, and a node had 55 peers where
 `lasting_overflow_goes_to_a_few_helpers_and_seldom_through_a_global_scheduler` allows 48 (*simulated*). So a task that is known to be brief now goes
-as a bundle of one, and sends no such message. As in any bundle, its first crash costs no retry.
+as a bundle of one, and sends no such message. Its first kill from outside costs no retry, since it may not have begun. A crash of its own was
+free too at first, which gave it one attempt more than `max_retries` allows (`test_a_brief_task_that_ends_its_worker_has_no_more_retries_than_another`).
 
 **Format.** `Op::Submit` has no `child`, and `Reply::Brief`, `Place::Child`, `Step::children` and the counts of kept children are gone.
 

@@ -91,10 +91,11 @@ pub(super) struct Blame {
 }
 
 impl Blame {
-    pub fn new(attempts: BTreeMap<TaskId, &Attempt>) -> Self {
+    /// A bundle of one may not have begun, unless its worker has said that it is ending itself.
+    pub fn new(attempts: BTreeMap<TaskId, &Attempt>, death: Death) -> Self {
         let mut suspects = Vec::new();
         for (task, attempt) in &attempts {
-            if attempt.is_unannounced || !attempt.followers.is_empty() {
+            if (attempt.is_unannounced && !death.is_own_doing) || !attempt.followers.is_empty() {
                 suspects.push(*task);
                 suspects.extend(&attempt.followers);
             }

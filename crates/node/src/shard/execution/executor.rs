@@ -566,7 +566,7 @@ impl Executor {
         let on_worker = on_worker.map(|(task, attempt)| (*task, attempt)).collect();
         let host = self.actor_on(session).and_then(|actor| ledger.tables().job(actor).zip(self.hosts.get(&actor)));
         let actors_crash = host.and_then(|(job, host)| death.in_actor(job, host, &on_worker)).filter(|_| crashed);
-        let blame = Blame::new(on_worker);
+        let blame = Blame::new(on_worker, death);
         let mut ended = Vec::new();
         for task in blame.running() {
             self.take_back(cx.now, ledger, task);
