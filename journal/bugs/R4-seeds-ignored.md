@@ -19,3 +19,10 @@ now holds the lock that NumPy's draws hold, and a branch whose state was dropped
 `coroutines_draw_same_numbers.py`, `imported_seed_is_ignored.py` and `seed_is_ignored_under_unrecorded.py`.
 
 **Cost.** A re-run of a task in which more than 4,096 branches draw by turns may draw other numbers. Speed was not measured.
+
+**Found since.** A state that was set through `np.random.get_bit_generator()` was overwritten at the first draw. That function now counts as reading the state
+(`state_of_bit_generator_is_ignored.py`).
+
+**Still open.** A seed is noticed only if it goes through the module's functions. One that is given to the global object itself, `np.random.mtrand._rand` or `random._inst`,
+may be replaced, and the task's other threads do not draw from it (`seed_on_the_global_object_is_lost.py`). NumPy's object is of a C class, whose methods cannot be watched.
+Comparing the state at the end of every task would find it, at some 10 µs a task, and was not tried.

@@ -47,7 +47,7 @@ class NumPyGenerator(Generator):
         self._use(self._twister)
         if hasattr(module, "set_bit_generator"):
             sites.replace(module, "set_bit_generator", self._use)
-        for name in "seed", "get_state", "set_state", "set_bit_generator":
+        for name in "seed", "get_state", "set_state", "get_bit_generator", "set_bit_generator":
             if hasattr(module, name):
                 self.watch(module, name)
 
