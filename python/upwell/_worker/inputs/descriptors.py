@@ -6,7 +6,7 @@ import os
 from types import CodeType, FrameType
 
 openers: set[CodeType] = set()
-"""The code of each function that was running when one was opened, even in a task: its worker may become an actor."""
+"""The code of each function that was running when one was opened."""
 _holders: dict[int, tuple[int, int]] = {}
 """By descriptor, the `id` of the object whose method opened it, and the inode that it stood for."""
 
