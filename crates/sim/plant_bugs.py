@@ -28,8 +28,8 @@ BUGS = {
     "guess-in-silence": ("node/src/shard/execution/divergence.rs", "= (&alike, question", "= (&None::<()>, question"),
     "repeat-a-call-that-has-other-values": (
         "node/src/shard/execution/matcher.rs",
-        "!index.unordered.contains(&site.stack)",
-        "index.unordered.contains(&site.stack)",
+        "index.same_site(branch, site).filter(|_| !is_noisy).or(oldest)?",
+        "oldest.filter(|_| false)?",
     ),
     "run-an-unsaved-call-with-no-history": (
         "node/src/shard/execution/actor.rs",
