@@ -12,7 +12,8 @@ after ten seconds, since it has no state to keep and its library is waiting to h
 **Tests.** `tests/bugs/extras/pinned_actor_dies_of_a_pause.py`, `task_pins_children_to_its_node.py`, and the simulator's chain
 that is pinned to a dead node, which used to require the failure.
 
-The simulator's random workloads pin some tasks to machines that are then destroyed or cut off. Its operator now forgets those, and no others.
+The simulator's random workloads pin some tasks to machines that are then destroyed or cut off. Its operator now forgets those, but only while
+a job is waiting for one and every shard has a primary, so that forgetting hides no other hang or leak.
 It also does so before the check that all is collected, since pinned work that nobody had waited for was taken for a leak (seed 203).
 
 **A hole in that fix.** The engine pinned a task of its own, which asks a machine whether it could restore an image. If that machine died for good,

@@ -67,7 +67,5 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
         needs_operator.into_iter().for_each(|gone| sim.strike(Fault::Forget(gone)));
     }
     sim.require(Promise::Recovery, A_WHILE, Simulation::is_whole)?;
-    // Work that is pinned to that machine waits for this.
-    gone.into_iter().for_each(|gone| sim.strike(Fault::Forget(gone)));
     audit(sim)
 }

@@ -172,14 +172,19 @@ impl Simulation {
         }
     }
 
-    /// The dead nodes that any work was pinned to. It waits for an operator to forget them.
+    /// The dead nodes that a job is pinned to just now. It waits for an operator to forget them. There are none while a
+    /// shard has no primary, since forgetting must not be what cures that.
     pub(crate) fn awaited_in_vain(&self) -> BTreeSet<HostId> {
+        let is_led = |view: &View| view.shards.values().all(|shard| shard.lost || shard.primary.is_some());
+        let Some(view) = self.view().filter(is_led) else { return BTreeSet::new() };
+        let is_open = |job| self.members().flat_map(|host| &host.process).any(|process| process.has_job(job, &self.cx));
         let pins = self.cx.oracle.submissions().filter_map(|spec| match spec.demand()?.placement {
-            Placement::Node { node, soft: false } => Some(node.0 as HostId),
+            Placement::Node { node, soft: false } if view.living(node).is_none() && is_open(spec.id) => {
+                Some(node.0 as HostId)
+            }
             _ => None,
         });
-        let view = self.view();
-        pins.filter(|host| view.as_ref().is_some_and(|view| view.living(NodeId(*host as u32)).is_none())).collect()
+        pins.collect()
     }
 
     /// `promise` is broken unless `done` comes true within `span`.

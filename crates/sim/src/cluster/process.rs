@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, DiskOp, Duration, Peer, SessionId, Status, Time};
+use upwell_protocol::watch::{Query, State};
+use upwell_protocol::{BlobId, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time};
 
 use super::blobs::Blobs;
 use super::disk::{Disk, written_bytes};
@@ -93,6 +94,15 @@ impl Process {
 
     pub fn status(&self) -> Status {
         self.node.status()
+    }
+
+    pub fn has_job(&self, job: TaskId, cx: &Context) -> bool {
+        let query = Query { about: Some(job.result(0)), ..Query::default() };
+        self.node
+            .account(cx.now() + self.clock_offset, &query)
+            .jobs
+            .iter()
+            .any(|it| !matches!(it.state, State::Dead(_)))
     }
 
     pub fn blob_count(&self) -> usize {
