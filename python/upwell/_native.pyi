@@ -380,6 +380,10 @@ class Recorder:
         """Whether the step has yet to get past all that it did in earlier attempts."""
 
     @staticmethod
+    def has_changes_ahead() -> bool:
+        """Whether an earlier attempt may have gone on from here to change the outside world."""
+
+    @staticmethod
     def has_diverged() -> bool:
         """Whether a replay in this process has differed, and has gone on."""
 

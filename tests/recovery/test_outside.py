@@ -8,6 +8,7 @@ import json
 import multiprocessing
 import os
 import pathlib
+import random
 import shutil
 import socket
 import sqlite3
@@ -583,3 +584,34 @@ def test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many(te
 
     (folder / "small").write_bytes(os.urandom(30_000))
     assert upwell.get([is_next_on_tape.remote(count) for count in (600, 1)]) == [False, True]
+
+
+def test_a_draw_that_decided_a_change_after_the_last_call_is_drawn_again(testbed, folder):
+    @upwell.remote
+    def draw(sink):
+        upwell.get(sink.add.remote(random.random()))
+        (folder / "drawn").write_text(number := str(random.random()))
+        with upwell.unrecorded():
+            (folder / "waiting").touch()
+            until((folder / "killed").exists)
+        return number
+
+    ref = draw.remote(Sink.remote())
+    until((folder / "waiting").exists)
+    testbed.kill_node_of("draw")
+    (folder / "killed").touch()
+    assert upwell.get(ref) == (folder / "drawn").read_text()
+
+
+def test_a_replay_is_told_the_same_of_an_open_file_and_of_its_locks(testbed, folder):
+    def work():
+        descriptors = [os.open(folder / "lock", os.O_RDWR | os.O_CREAT) for _ in range(2)]
+        fcntl.flock(descriptors[0], fcntl.LOCK_EX)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+        status = os.fstat(descriptors[0])
+        for descriptor in descriptors:
+            os.close(descriptor)
+        return status.st_nlink, os.path.samestat(status, os.stat(folder / "lock"))
+
+    assert once(testbed, work) == (1, True)

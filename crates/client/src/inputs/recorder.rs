@@ -160,6 +160,11 @@ impl Recorder<'_> {
         inputs.map_or(step.finished, |inputs| inputs.is_behind() || (step.finished && !inputs.has_diverged))
     }
 
+    /// Whether an earlier attempt may have gone on from here to change the outside world.
+    pub fn has_changes_ahead(self) -> bool {
+        self.with_inputs(|inputs, _| inputs.tape.has_save_ahead() && inputs.tape.has_unread()).unwrap_or(false)
+    }
+
     pub fn has_diverged(self) -> bool {
         self.0.author.exchange.lock().is_ok_and(|state| state.session.inputs.has_diverged)
     }

@@ -207,6 +207,10 @@ impl Tape {
         self.unread.get(&branch).is_some_and(|unread| *unread > usize::from(branch == SAVES.0 && self.has_save_ahead()))
     }
 
+    pub fn has_unread(&self) -> bool {
+        self.unread.keys().any(|branch| self.is_replaying(*branch))
+    }
+
     /// What has not been replayed by now never will be, by this attempt or a later one.
     pub fn discard_past(&mut self) {
         let unread: Vec<_> = self.tracks.iter().filter(|(_, track)| track.has_past()).map(|(key, _)| *key).collect();

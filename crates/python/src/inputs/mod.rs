@@ -87,6 +87,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn has_changes_ahead() -> bool {
+        recorder().is_some_and(|it| it.has_changes_ahead())
+    }
+
+    #[staticmethod]
     fn has_diverged() -> bool {
         recorder().is_some_and(|it| it.has_diverged())
     }

@@ -64,6 +64,7 @@ def install() -> None:
         sites.replace(os, name, _by_handle(getattr(os, name), use))
     real_close = os.close
     sites.replace(os, "close", _by_handle(real_close, lambda it: it.close(lambda: real_close(it.descriptor))))
+    sites.replace(os, "fstat", _status)
     for name in "flock", "lockf":
         sites.replace(fcntl, name, _locking(getattr(fcntl, name)))
     questions.install()
@@ -81,6 +82,11 @@ def _by_handle(real: Any, use: Any) -> Any:
         return real(*args, **keywords)
 
     return call
+
+
+def _status(fd: int) -> os.stat_result:
+    handle = handles.find(fd) if handles.by_descriptor else None
+    return handle.status() if handle and outside.asker() else fstat(fd)
 
 
 def _locking(real: Any) -> Any:

@@ -410,9 +410,21 @@ class Handle:
                 self._open_real()
         return self.descriptor
 
+    def status(self) -> os.stat_result:
+        """A placeholder has no name, and an inode of its own."""
+
+        def ask() -> os.stat_result:
+            if not is_past and not self._is_copy:
+                with contextlib.suppress(FileNotFoundError):
+                    self._go_live()
+            return fstat(self.descriptor)
+
+        is_past = self._is_over() or self._may_be_written()
+        return outside.observe(self._others ^ 4, ask)
+
     def lock(self, take: Any, operation: int) -> None:
         """One that was refused is refused again. One that was given is taken again, unless the file was closed."""
-        if not (request := Request(self._others ^ 4)).is_logged:
+        if not (request := Request(site_of(self._others, "lock", operation))).is_logged:
             self._go_live()
             request.carry_out(lambda: take(operation))
             return

@@ -156,6 +156,7 @@ class Generator(abc.ABC):
     def _may_draw_afresh(self) -> bool:
         """A re-run that has differed may yet come to logged calls, which rest on the old stream."""
         may_repeat = Recorder.is_replaying() or Recorder.has_diverged() or _is_actor_replaying()
+        may_repeat |= Recorder.has_changes_ahead()
         return Recorder.branch() is not None and not (self._is_in_chosen_state() or may_repeat)
 
     def chosen_stream(self) -> Stream | None:
