@@ -15,7 +15,7 @@ import pytest
 
 import upwell
 from support import PATIENCE_S, Counter, attempt, crash, is_running, on_node, once_exists, run_script, until
-from upwell.exceptions import GetTimeoutError, TaskCancelledError
+from upwell.exceptions import GetTimeoutError, TaskCancelledError, WorkerCrashedError
 
 BOUND = 4
 DEPTH = 120
@@ -164,13 +164,26 @@ def test_an_error_wakes_it_though_the_rest_of_its_list_never_comes(start, tmp_pa
         upwell.get(ref, timeout=PATIENCE_S / 2)
 
 
-def test_it_can_be_cancelled(start, tmp_path):
+@pytest.mark.parametrize("force", [False, True])
+def test_it_can_be_cancelled_and_cleans_up_unless_that_is_by_force(start, tmp_path, force):
     start(0)
-    never = once_exists.remote(tmp_path / "never")
-    ref = dormant(tmp_path / "pid", lambda: upwell.get(never))
-    upwell.cancel(ref)
-    with pytest.raises(TaskCancelledError):
+    never, holders = once_exists.remote(tmp_path / "never"), Counter.options(num_cpus=0).remote()
+
+    def read():
+        upwell.get(holders.add.remote(1))
+        try:
+            (tmp_path / "inside").touch()
+            upwell.get(never)
+        finally:
+            upwell.get(holders.add.remote(-1))
+
+    upwell.get(holders.add.remote(0))
+    ref = dormant(tmp_path / "pid", read)
+    until((tmp_path / "inside").exists)
+    upwell.cancel(ref, force=force, recursive=False)
+    with pytest.raises((TaskCancelledError, WorkerCrashedError) if force else TaskCancelledError):
         upwell.get(ref, timeout=PATIENCE_S / 2)
+    assert upwell.get(holders.add.remote(0)) == int(force)
 
 
 def test_it_has_all_of_its_retries_when_it_wakes(start, tmp_path):

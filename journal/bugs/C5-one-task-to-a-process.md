@@ -13,7 +13,7 @@ rises for as long as one is held back, as the square root of the time.
 
 That left a chain of depth N with N processes, so one of 10,000, which had finished before, would exhaust its machine. Beyond 256 blocked tasks a node now
 makes them *dormant* (`node/src/shard/sessions/dormancy.rs`): it ends the process, keeps the read open, and runs the task again for nothing once the read can be answered.
-A timeout that passes meanwhile is written into the history. The worker is asked first, and stays if it has anything that others might miss
+A timeout that passes meanwhile is written into the history, and a cancellation waits up to ten seconds for the task to get back into its `try`. The worker is asked first, and stays if it has anything that others might miss
 (`client/src/worker/footprint.rs`). The limit on starts also rises 32 times more slowly while the blocked tasks are being answered, or a crowd of long
 callers of one actor would all be started.
 
@@ -48,4 +48,5 @@ would exhaust the machine.
 **Still open.** Tasks that cannot be made dormant, which [the specification](../../docs/specification.md) lists, still take a process each, so some thousands of them
 in a chain exhaust a machine (`tests/bugs/calls/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. An image of each
 would do for some of them, and was not tried. A dormant task whose replay differs for a reason that nothing records, such as native code's entropy, makes its calls again,
-with a warning, as it would after a death. One that native code has changed the world for changes it again, and one that is cancelled runs no `finally`.
+with a warning, as it would after a death. One that native code has changed the world for changes it again
+(`dormant_task_repeats_native_write.py`). The kernel counts what a process writes, but the recorded writes and the session's are among that.

@@ -34,6 +34,8 @@ pub(crate) struct Attempt {
     pub is_unannounced: bool,
     /// The attempt before it was ended to make the task dormant.
     pub has_woken: bool,
+    /// It has waited for a value that was not made yet.
+    pub has_blocked: bool,
     pub lines: Lines,
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
@@ -92,6 +94,7 @@ impl Attempt {
             outputs: 0,
             is_unannounced: false,
             has_woken: false,
+            has_blocked: false,
             lines: Lines::default(),
             followers: VecDeque::new(),
             depth: 0,

@@ -349,6 +349,11 @@ impl Executor {
         self.dormant.insert(task, std::mem::take(&mut attempt.lines).begin_again());
     }
 
+    /// Whether the task has been made dormant, and has yet to get back to where it was.
+    pub fn is_returning(&self, task: TaskId) -> bool {
+        self.dormant.contains_key(&task) || self.attempts.get(&task).is_some_and(|it| it.has_woken && !it.has_blocked)
+    }
+
     /// Whether the worker's driver has yet to be shown this text.
     pub fn is_new_output(&mut self, worker: SessionId, text: &str) -> bool {
         let attempt = self.running.get(&worker).and_then(|task| self.attempts.get_mut(task));

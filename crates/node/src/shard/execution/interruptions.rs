@@ -14,11 +14,15 @@ use crate::shard::log::Ledger;
 pub(super) const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A link is brief, so one that runs for this long when it is run again cannot have had a result before.
 const HANG_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a dormant task has to get back to where it was, so that it can be interrupted there and clean up.
+const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Interruptions {
     /// Cancelled steps that may still be open, each with the worker that has been told, and of which `cancel`.
     cancelled: BTreeMap<StepId, Option<(SessionId, u64)>>,
+    /// When each of those that were dormant is no longer waited for.
+    returning: BTreeMap<StepId, Time>,
     /// Workers that go once their tasks have finished.
     retiring: BTreeSet<SessionId>,
     /// Workers that go at once, and are not heard meanwhile.
@@ -48,7 +52,10 @@ impl Whereabouts {
 }
 
 impl Interruptions {
-    pub fn cancel(&mut self, step: StepId) {
+    pub fn cancel(&mut self, now: Time, executor: &Executor, step: StepId) {
+        if executor.is_returning(step.job) && executor.worker_of(step.job).is_none() {
+            self.returning.entry(step).or_insert(now + RETURN_PATIENCE);
+        }
         self.cancelled.entry(step).or_default();
     }
 
@@ -83,9 +90,13 @@ impl Interruptions {
     /// Call this before starting jobs, so that a cancelled step is not run again. Returns a worker that must go.
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) -> Option<SessionId> {
         let mut doomed = None;
-        self.look_at = None;
+        self.returning.retain(|step, until| cx.now < *until && executor.is_returning(step.job));
+        self.look_at = self.returning.values().copied().min();
         self.cancelled.retain(|step, told| {
             let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
+            if !cancel.force && self.returning.contains_key(step) {
+                return true;
+            }
             if ledger.tables().job(step.job).is_some_and(Job::is_unsure_link) {
                 let hangs_at = executor.attempts.get(&cancel.task).map(|attempt| attempt.started_at + HANG_PATIENCE);
                 if hangs_at.is_none_or(|at| cx.now < at) {

@@ -278,10 +278,9 @@ impl Reads {
         if let Some(task) = read.waiter {
             executor.block(id.session, task);
         }
-        if let Some(attempt) = executor.attempt(id.session, read.reader.task)
-            && read.may_last(cx.now, ledger.tables().objects())
-            && self.dormancy.allows(ledger, attempt)
-        {
+        let Some(attempt) = executor.attempt(id.session, read.reader.task) else { return };
+        attempt.has_blocked |= read.objects.iter().any(|id| ledger.tables().objects().is_pending(*id));
+        if read.may_last(cx.now, ledger.tables().objects()) && self.dormancy.allows(ledger, attempt) {
             self.dormancy.add_candidate(cx.now, id, attempt);
         }
     }
