@@ -22,9 +22,10 @@ savepoints now let go as its steps do, but not while one is being loaded, since 
 
 **So did values, and threads.** A handle that had come in a result, had been `put`, or had been passed beside a large array kept its actor, and so did one
 that an actor's own thread had made. Large arguments now leave their handles with the call. The worker also names the values that it has seen the handle in and has
-dropped, and one that only this history holds gives the actor up. It repeats all this for forty seconds, since news that came during a replay or a snapshot used to be lost.
+dropped, and one that only this history holds gives the actor up. Only its owner can know that, so a job that has moved asks by `Letter::Spent`.
+It repeats all this for forty seconds, since news that came during a replay or a snapshot used to be lost.
 `tests/bugs/calls/returned_handle_keeps_dropped_actor.py` shows these. The cost is five more searches of the history after each drop, and was not measured.
 
-Still open: a handle keeps its actor until a step's holds end if it is in a value that the step has not read itself or that another node's job made, or is among the
+Still open: a handle keeps its actor until a step's holds end if it is in a value that the step has not read itself, or is among the
 arguments of a step that is still running. Call `kill` on such an actor. `tests/bugs/calls/unread_handle_keeps_dropped_actor.py` shows it. A fix needs holds of
 two strengths in every shard and letter.

@@ -58,6 +58,19 @@ def sweep(mark):
     return [*counts, returned(), kept()]
 
 
+@ray.remote(num_cpus=0)
+def moving(folder):
+    """Its node dies while it has the handle, so the value that this came in is then another shard's."""
+    model = ray.get(load.remote())
+    first = ray.get(model.add.remote())
+    with ray.unrecorded():
+        (folder / "holding").touch()
+        while not (folder / "moved").exists():
+            time.sleep(0.05)
+    del model
+    return first, returned()
+
+
 @ray.remote
 class Supervisor:
     def __init__(self):
@@ -77,12 +90,19 @@ class Supervisor:
 
 def main():
     ray.init(address=(address := up(3, 2)))
+    own = ray.get_runtime_context().get_node_id()
+    victim = next(it["NodeID"] for it in ray.nodes() if it["NodeID"] != own)
     join(address, "--cpus", "1", "--resources", '{"card": 1}')
     got = [answer(sweep.remote(os.path.join(DIR, "crashed")), 40)]
+    moved = moving.options(scheduling_strategy=on(victim)).remote(Path(DIR))
+    assert until(Path(DIR, "holding").exists)
+    kill(victim)
+    Path(DIR, "moved").touch()
+    got.append(answer(moved, 60))
     supervisor = Supervisor.remote()
     until(lambda: len(get(supervisor.report.remote())) == 2, 20)
     got += [get(supervisor.report.remote()), [answer(supervisor.ask.remote()) for _ in range(2)]]
-    return differs(got, [[1, 1, 1, 1, 2], [1, 1], [1, 1]])
+    return differs(got, [[1, 1, 1, 1, 2], (1, 1), [1, 1], [1, 1]])
 
 
 run(main)

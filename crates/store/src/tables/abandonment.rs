@@ -2,11 +2,15 @@
 //!
 //! A history may also hold such an actor through a *carrier*: a value with the handle inside. If the process has dropped
 //! that too, and nothing else holds it, only a replay will read it again. So it keeps its bytes, and loses that hold.
+//! Only its owner can know that nothing else holds it, so the question climbs its lenders, and the answer comes back down.
 
-use upwell_protocol::{Map, ObjectId, Set, TaskId};
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{Map, ObjectId, Set, ShardId, TaskId};
 
 use super::Tables;
+use super::delivery::Delivery;
 use super::job::Job;
+use super::record::Letter;
 
 /// The steps that a worker has got past. One that it has yet to replay may come by another handle.
 #[derive(Clone, Copy)]
@@ -15,6 +19,16 @@ pub struct Reach<'a> {
     pub before: u64,
     /// Open ones that have caught up with their histories.
     pub running: &'a [u64],
+}
+
+/// A carrier that only a replay needs, as far as the shards on its `path` know.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Spent {
+    carrier: ObjectId,
+    actors: Vec<ObjectId>,
+    /// From the job's shard towards the owner, each with how many holds it had on the carrier.
+    path: Vec<(ShardId, u32)>,
+    is_confirmed: bool,
 }
 
 impl Tables {
@@ -46,10 +60,44 @@ fn actors_among(dropped: &[ObjectId]) -> Set<ObjectId> {
     dropped.iter().copied().filter(|id| id.is_actor()).collect()
 }
 
-pub(super) fn let_go(tables: &mut Tables, job: TaskId, reach: Reach, dropped: &[ObjectId]) {
-    let actors = actors_among(dropped);
+pub(super) fn let_go(d: &mut Delivery, job: TaskId, reach: Reach, dropped: &[ObjectId]) {
+    let (tables, actors) = (&mut *d.tables, actors_among(dropped));
     let carriers = tables.spent_carriers(tables.job(job).expect("a record names its job"), reach, dropped, &actors);
-    let mut freed = tables.jobs.named(job).let_go(reach, &actors);
-    carriers.into_iter().for_each(|carrier| freed.extend(tables.objects.take_refs(carrier, &actors)));
-    tables.objects.release_all(freed);
+    let freed = tables.jobs.named(job).let_go(reach, &actors);
+    for carrier in carriers {
+        let inside = d.tables.objects.value(carrier).into_iter().flat_map(|(value, _)| &value.refs);
+        let actors = inside.copied().filter(|id| actors.contains(id)).collect();
+        climb(d, Spent { carrier, actors, path: Vec::new(), is_confirmed: false });
+    }
+    d.tables.objects.release_all(freed);
+}
+
+pub(super) fn read(d: &mut Delivery, spent: Spent) {
+    if spent.is_confirmed {
+        descend(d, spent);
+    } else if d.tables.objects.holds_on(spent.carrier) == 1 {
+        // That hold is the sender's, whose release could only come in a later letter.
+        climb(d, spent);
+    }
+}
+
+fn climb(d: &mut Delivery, mut spent: Spent) {
+    spent.path.push((d.tables.shard, d.tables.objects.holds_on(spent.carrier)));
+    match d.tables.objects.source(spent.carrier) {
+        Some(lender) if spent.path.iter().all(|(shard, _)| *shard != lender) => d.send(lender, Letter::Spent(spent)),
+        Some(_) => {}
+        None => descend(d, Spent { is_confirmed: true, ..spent }),
+    }
+}
+
+/// A shard that has gained a holder meanwhile keeps the actors, by its own copy of the value.
+fn descend(d: &mut Delivery, mut spent: Spent) {
+    let objects = &mut d.tables.objects;
+    if spent.path.pop().is_some_and(|(_, holds)| holds == objects.holds_on(spent.carrier)) {
+        let freed = objects.take_refs(spent.carrier, &spent.actors);
+        objects.release_all(freed);
+        if let Some(&(borrower, _)) = spent.path.last() {
+            d.send(borrower, Letter::Spent(spent));
+        }
+    }
 }

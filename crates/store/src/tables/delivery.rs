@@ -147,6 +147,7 @@ impl Delivery<'_> {
                 }
             }
             Letter::Value(_) => {}
+            Letter::Spent(spent) => super::abandonment::read(self, spent),
             Letter::Absence(driver, absence) => absences::hear(self, driver, absence),
             Letter::Estate(driver, word) => estates::read(self, from, driver, word),
             Letter::Warn(driver, warning) => warnings::receive(self, driver, warning),

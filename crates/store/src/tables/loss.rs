@@ -154,6 +154,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Hosting(_)
         | Letter::Forget(_)
         | Letter::Hearsay(..)
+        | Letter::Spent(_)
         | Letter::Group(..)
         | Letter::Estate(..)
         | Letter::Absence(..)

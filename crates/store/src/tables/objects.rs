@@ -8,9 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
-use upwell_protocol::{
-    ActorId, Blob, BlobId, CallerId, Failure, Lsn, Map, ObjectId, Set, ShardId, Spec, TaskId, Value,
-};
+use upwell_protocol::{ActorId, Blob, BlobId, CallerId, Failure, Lsn, Map, ObjectId, ShardId, Spec, TaskId, Value};
 
 use super::actor::Turn;
 use super::debts::Debts;
@@ -394,7 +392,7 @@ impl Objects {
     }
 
     /// Takes these out of a value's refs. Returns the holds that it had on them.
-    pub(super) fn take_refs(&mut self, id: ObjectId, refs: &Set<ObjectId>) -> Vec<ObjectId> {
+    pub(super) fn take_refs(&mut self, id: ObjectId, refs: &[ObjectId]) -> Vec<ObjectId> {
         let Some(State::Sealed(sealed)) = self.state_mut(id) else { return Vec::new() };
         sealed.value.refs.extract_if(.., |id| refs.contains(id)).collect()
     }

@@ -348,6 +348,7 @@ pub(super) enum Letter {
         key: String,
         killer: Option<TaskId>,
     },
+    Spent(super::abandonment::Spent),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -77,7 +77,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Unfit { job, node } => savepoints::shun(d, job, node),
         Record::Farewell(actor) => super::errands::bid_farewell(d, actor),
         Record::LetGo { job, before, running, actors } => {
-            super::abandonment::let_go(tables, job, super::Reach { before, running: &running }, &actors)
+            super::abandonment::let_go(d, job, super::Reach { before, running: &running }, &actors)
         }
         Record::Disown { job, steps } => {
             let freed = d.tables.jobs.named(job).disown(steps);
