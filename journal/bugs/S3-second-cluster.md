@@ -14,5 +14,10 @@ it from. A node that meets another cluster with the same key logs an error. See 
 
 **Cost.** Each write of that file is twice as long (not measured). Its format has changed.
 
-**Left.** A founder whose folder is wholly empty, whose key is kept elsewhere and that is started without `--join` founds a cluster, as it
-was told to. The two ignore each other.
+**An empty folder, with the key kept elsewhere.** Started without `--join`, such a founder still made a second cluster at the same address, and the two ignored each
+other for good. After a power cut the first then had no quorum. Now a cluster that has only ever had one node gives itself up, as [a fork](S1-old-founder-disk.md) does, when a
+larger one with the same key says that its founder had that address. The test is `cluster/empty_founder_disk_founds_second_cluster.py`. One in the coordinator had
+required the second cluster to last, and now does so only at other addresses. The cost: to begin anew at an address while old nodes still run, use a new key.
+
+**Still open.** Until the first cluster calls, the second answers as an empty one, and if a new machine joins it meanwhile both only log an error.
+That is [S1's remainder](S1-old-founder-disk.md), and has its test.

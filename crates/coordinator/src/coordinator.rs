@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
-use upwell_protocol::coordination::{Ancestry, Body, Message, Position, Request};
+use upwell_protocol::coordination::{Ancestry, Body, ClusterId, Message, Position, Request};
 use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
     Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, Room, ShardChange, Time, Timeouts, View, earliest,
@@ -103,8 +103,8 @@ impl Coordinator {
 
     pub fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
         let now = self.stir(now);
-        if matches!((message.cluster, self.outbox.cluster()), (Some(a), Some(b)) if a != b) {
-            return self.log_stranger(from);
+        if let Some((theirs, _)) = message.cluster.zip(self.outbox.cluster()).filter(|(theirs, ours)| theirs != ours) {
+            return self.handle_other_cluster(from, theirs, message.body);
         }
         // A founder keeps quiet until its cluster is on disk, or a power loss could leave others in a phantom one.
         if !self.is_founding() && !matches!(self.life, Life::Expelled) {
@@ -280,16 +280,37 @@ impl Coordinator {
         match (ancestry::compare(&mine, &theirs), self.outbox.cluster()) {
             (Kinship::Same, _) => self.ledger.note_position(from.address, position),
             (Kinship::Prevails, _) => self.outbox.send(from.address, Body::Ancestry(mine)),
-            (Kinship::Yields, Some(cluster)) => {
-                let (me, other, contacts) = (self.info.peer.node, from.node, vec![from.address]);
-                let reason = format!("node {me} had gone on from an old disk, and node {other} knows a later history");
-                let record =
-                    Record { cluster, ancestry: theirs, contacts, state: None, accepted: None, promised: None };
-                self.outbox.announce(Event::Disowned { reason, files: record.to_files() });
-                (self.life, self.office) = (Life::Expelled, Office::new(self.timeouts));
-            }
+            (Kinship::Yields, Some(cluster)) => self.give_up_history(from, cluster, theirs),
             _ => self.log_stranger(from),
         }
+    }
+
+    /// A founder that has lost its disk but not its key founds a second cluster. It gives that up if nobody has joined it,
+    /// and one with the same key says that its own founder had this address.
+    fn handle_other_cluster(&mut self, from: Peer, cluster: ClusterId, body: Body) {
+        let Some(state) = self.ledger.state().filter(|_| !matches!(self.life, Life::Expelled)) else {
+            return self.log_stranger(from);
+        };
+        let (mine, founder) = (state.ancestry(), state.view.members.get(&state.view.registry.home()));
+        let is_from_founder = founder.is_some_and(|founder| founder.info.peer.address == from.address);
+        match (body, mine.members) {
+            (Body::Ancestry(theirs), 1) if theirs.members > 1 => return self.give_up_history(from, cluster, theirs),
+            (Body::Ancestry(theirs), 2..) if theirs.members == 1 && is_from_founder => {
+                self.outbox.send(from.address, Body::Ancestry(mine))
+            }
+            (Body::Ancestry(_), _) => {}
+            (_, 1) => self.outbox.send(from.address, Body::Ancestry(mine)),
+            _ => {}
+        }
+        self.log_stranger(from);
+    }
+
+    fn give_up_history(&mut self, from: Peer, cluster: ClusterId, ancestry: Ancestry) {
+        let (me, other, contacts) = (self.info.peer.node, from.node, vec![from.address]);
+        let reason = format!("node {me} had gone on from an old or empty disk, and node {other} knows a later history");
+        let record = Record { cluster, ancestry, contacts, state: None, accepted: None, promised: None };
+        self.outbox.announce(Event::Disowned { reason, files: record.to_files() });
+        (self.life, self.office) = (Life::Expelled, Office::new(self.timeouts));
     }
 
     fn log_stranger(&mut self, peer: Peer) {

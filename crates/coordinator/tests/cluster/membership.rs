@@ -416,19 +416,21 @@ fn a_second_process_with_one_id_waits_until_the_first_is_dead() {
 }
 
 #[test]
-fn a_node_finds_its_cluster_again_without_contacts_and_ignores_another() {
-    let mut cluster = Cluster::of(7, 14);
-    cluster.kill(6);
-    cluster.kill(0);
-    cluster.settle();
-    cluster.nodes[0].disk.clear();
-    cluster.views.clear();
-    cluster.start_with(0, Some(CHARTER), vec![address(1)]);
-    cluster.run_for(ms(100));
-    cluster.start_with(6, None, Vec::new());
-    cluster.run_for(ms(2000));
-    let members = |index: usize| cluster.nodes[index].process.as_ref().unwrap().view().unwrap().members.len();
-    assert_eq!((members(0), members(6)), (1, 7));
+fn a_node_finds_its_cluster_again_without_contacts_and_ignores_another_which_only_the_founder_gives_up() {
+    for (emptied, its_members) in [(0, 7), (1, 1), (2, 1)] {
+        let mut cluster = Cluster::of(7, 14);
+        cluster.kill(6);
+        cluster.kill(emptied);
+        cluster.settle();
+        cluster.nodes[emptied].disk.clear();
+        cluster.views.clear();
+        cluster.start_with(emptied, Some(CHARTER), vec![address(3)]);
+        cluster.run_for(ms(100));
+        cluster.start_with(6, None, Vec::new());
+        cluster.run_for(ms(2000));
+        let members = |index: usize| cluster.nodes[index].process.as_ref().unwrap().view().unwrap().members.len();
+        assert_eq!((members(emptied), members(6)), (its_members, 7));
+    }
 }
 
 #[test]
