@@ -532,7 +532,7 @@ def test_an_actor_has_snapshots_with_an_archive_and_temporary_files_open(testbed
         assert [archive.read(name) for name in archive.namelist()] == [b"x"] * steps
 
 
-def test_an_actor_with_a_database_and_no_pickle_has_a_snapshot_with_each_reply(testbed, tmp_path):
+def test_an_actor_has_snapshots_with_a_database_open_and_none_with_each_reply(testbed, tmp_path):
     @upwell.remote
     class Recorder:
         def __init__(self):
@@ -543,9 +543,13 @@ def test_an_actor_with_a_database_and_no_pickle_has_a_snapshot_with_each_reply(t
 
         def step(self):
             with self.database:
-                return self.database.execute("insert into steps values (0)").lastrowid
+                self.database.execute("insert into steps values (0)")
+            return self.reader.execute("select count(*) from steps").fetchone()[0]
 
-    check_images(testbed, Recorder.remote(), "Recorder", tmp_path)
+    check_images(testbed, recorder := Recorder.remote(), "Recorder", tmp_path)
+    await_origin(testbed, "Recorder", "snapshot")
+    upwell.get(recorder.step.remote())
+    assert testbed.listed("Recorder")[0]["restores_from"] == "snapshot"
 
 
 def test_an_actor_has_snapshots_with_a_connection_kept_alive(testbed, tmp_path):

@@ -20,8 +20,7 @@ from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, gpus, randomness
-from upwell._worker.checkpoints.replies import Watch
-from upwell._worker.inputs import made, queues
+from upwell._worker.inputs import made, native_reads, queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
 from upwell._worker.performance import complete
@@ -33,6 +32,7 @@ if TYPE_CHECKING:
     from upwell._likeness import Likeness
     from upwell._native import Incoming, Outgoing, PastTurns
     from upwell._worker.checkpoints import Checkpointer
+    from upwell._worker.checkpoints.replies import Watch
     from upwell._worker.library import Loaded
     from upwell._worker.overlap.background import Background
     from upwell._worker.overlap.calls import Overlap, Stage
@@ -52,8 +52,6 @@ class HostedActor:
     _why_no_pickle: Exception | None = None
     _why_no_image: str | None = None
     _is_held_to_pickles = False
-    _prefers_pickles = False
-    """Every reply may need a checkpoint, and a pickle is far quicker."""
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
     is_replying = has_begun_hooks = _has_named_cost = False
@@ -86,7 +84,6 @@ class HostedActor:
         queues.uninstall()
         self.inputs = CallInputs(self.cls.__name__, self.save_for_reply)
         self.marks = Marks(self._pickle)
-        self._databases = open_files.Databases()
         self._cleaning = threading.Lock()
 
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
@@ -199,7 +196,7 @@ class HostedActor:
         if self.settings.checkpoint == "snapshot":
             return False
         is_asked = self.settings.checkpoint in ("pickle", "every_call") or any(hasattr(self.cls, it) for it in _HINTS)
-        return is_asked or self._is_held_to_pickles or self._prefers_pickles
+        return is_asked or self._is_held_to_pickles
 
     def turn_to_pickles(self, why_no_image: str) -> None:
         self._is_held_to_pickles, self._why_no_image = True, why_no_image
@@ -207,18 +204,14 @@ class HostedActor:
             self.warn_of_no_pickle(f"can have no snapshot either ({why_no_image})", "snapshot")
 
     def look_for_shared_files(self) -> bool:
-        """Returns whether it turns to pickles for one. A replay may write to it twice."""
+        """Returns whether it turns to pickles for one. No image holds it, and a replay may write to it twice."""
         made.has_news = False
         if self.uses_pickles() or self.settings.checkpoint == "snapshot":
             return False
-        with unrecorded(), self.inputs.native_reads.ignored():
+        with unrecorded(), native_reads.unseen():
             if path := open_files.unheld():
                 self.turn_to_pickles(f"{path} is open for both reading and writing")
-            elif self._databases.find():
-                self._prefers_pickles = self._why_no_pickle is None
-                self.watch = self.watch or Watch([], [], None, makes_sets=False)
-                self.watch.databases = [self._databases]
-        return self.uses_pickles()
+        return path is not None
 
     def look_for_gpu(self) -> None:
         """One that it has not reserved."""
@@ -252,9 +245,7 @@ class HostedActor:
         """For a call that could not be replayed. An image has been kept by the time that this returns."""
         run = thread.run
         if self.uses_pickles() or self.settings.keeps_no_history or self.has_begun_hooks:
-            checkpoint = self.save()
-            if self.uses_pickles() or self.settings.keeps_no_history:
-                return checkpoint
+            return self.save()
         if run is None or run.deterministic:
             return None
         if self.background is None:
@@ -277,7 +268,7 @@ class HostedActor:
         except Exception as error:
             is_excused = self.background and self.background.excuses(error)
             if self.inputs.is_saveable and not is_excused:
-                self._why_no_pickle, self._prefers_pickles = error.with_traceback(None), False
+                self._why_no_pickle = error.with_traceback(None)
                 obstacle = self._stage.snapshots.obstacle()
                 obstacle = obstacle or (self._why_no_image and f"can have no snapshot either ({self._why_no_image})")
                 # No snapshot goes with a reply, or records what native code reads.

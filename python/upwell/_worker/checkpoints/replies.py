@@ -18,7 +18,7 @@ class Watch:
         self.written_maps = [it.path for it in maps if it.path and it.is_writable and it.is_shared]
         """A replay would find its own writes already there."""
         self._is_always_due = bool(self.written_maps) or any(map(sets.follows_addresses, met_sets))
-        self.databases: list[Any] = [databases.Watch(it) for it in outside if databases.is_on_file(it)]
+        self.databases = [databases.Watch(it) for it in outside if databases.is_on_file(it)]
         self._sets = [it for it in met_sets if len(it) <= 1 and isinstance(it, set)][:_WATCHED_SETS]
         self._attributes = getattr(instance, "__dict__", {}) if makes_sets else {}
 

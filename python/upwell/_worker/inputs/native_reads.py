@@ -8,6 +8,7 @@ from __future__ import annotations
 import contextlib
 import os
 import sys
+import threading
 from collections.abc import Iterator
 
 from upwell._native import Recorder
@@ -58,6 +59,13 @@ class NativeReads:
         read_bytes, has_imported = counted_bytes - self._counted_bytes, len(sys.modules) != self._modules
         self._counted_bytes, self._modules = counted_bytes + len(text) - _WAKE_UP_BYTES, len(sys.modules)
         return 0 if has_imported else max(read_bytes, 0)
+
+
+def unseen() -> contextlib.AbstractContextManager[None]:
+    """For reads that are no input of the actor's, or whose outcome is recorded."""
+    actor = process.actor
+    is_counted = threading.current_thread() is threading.main_thread()
+    return actor.inputs.native_reads.ignored() if actor and is_counted else contextlib.nullcontext()
 
 
 def _open_counters() -> int | None:

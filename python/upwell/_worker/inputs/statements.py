@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import _sqlite3
 import collections
+import contextlib
 import re
 from collections.abc import Iterator
 from types import FrameType
@@ -16,7 +17,7 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded
-from upwell._worker.inputs import disks, outside, sites
+from upwell._worker.inputs import disks, native_reads, outside, sites
 from upwell._worker.inputs.outside import Request
 
 _BATCH_BYTES, _VALUE_BYTES = 1 << 20, 8
@@ -58,6 +59,8 @@ class Outcome(NamedTuple):
     changes: int = 0
     disk: disks.Disk = ()
     checksum: int = 0
+    last_changes: int = 0
+    """What `changes()` gives."""
 
 
 class Session:
@@ -86,7 +89,8 @@ class Session:
             if may_write and not connection.in_transaction and not _opens_transaction(connection, verb):
                 outside.save_news()
             self._has_written |= may_write
-            outcome, cursor = self._run_once(connection, frame, statement)
+            with native_reads.unseen():
+                outcome, cursor = self._run_once(connection, frame, statement)
         self._has_written &= outcome.in_transaction
         if outcome.error:
             raise outcome.error
@@ -105,7 +109,7 @@ class Session:
                 found.begin(checksum)
             with unrecorded():
                 outcome, cursor = self._execute(connection, statement)
-        found.end(outcome._replace(checksum=checksum))
+        found.end(outcome._replace(checksum=checksum, last_changes=_last_changes(connection, outcome)))
         self._has_written |= outcome.changes > 0
         if self._has_written and not outcome.in_transaction and not found.was_begun:
             outside.save()
@@ -154,7 +158,7 @@ class Session:
             return found, None
         if cursor is None:
             self.go_live(connection)
-        with unrecorded():
+        with unrecorded(), native_reads.unseen():
             if cursor is None:
                 cursor = _sqlite3.Cursor(connection).execute(query.text, query.parameters)
                 if [row for _, row in zip(range(count), cursor, strict=False)][count - 1 :] != [last]:
@@ -200,7 +204,7 @@ class Session:
         held, self.held, last, self._last_skipped = self.held, [], self._last_skipped, None
         with unrecorded():
             if last and not _is_in_transaction(connection):
-                self._set_last_row(connection, last.lastrowid)
+                self._set_last_row(connection, last.lastrowid, last.last_changes)
             is_same = all([self._run_again(connection, *each) for each in held])  # noqa: C419
         if is_same:
             return False
@@ -228,11 +232,24 @@ class Session:
         is_same_row = now.lastrowid == past.lastrowid or statement.verb not in _INSERTS or not past.changes
         return is_same_row and (now.rows, now.changes, type(now.error)) == (past.rows, past.changes, type(past.error))
 
-    def _set_last_row(self, connection: Any, number: int | None) -> None:
-        """Only a statement can set what `last_insert_rowid()` gives."""
-        if number:
-            script = f"create temp table _row (x); insert into _row (rowid) values ({number}); drop table temp._row"
+    def _set_last_row(self, connection: Any, number: int | None, changes: int) -> None:
+        """Only a statement can set what `last_insert_rowid()` and `changes()` give."""
+        if number or changes:
+            script = f"""
+                create temp table _row (x); insert into _row (rowid) values ({number or 0}); drop table temp._row;
+                create temp table _row (x primary key) without rowid;
+                with up(x) as (select 1 union all select x + 1 from up)
+                insert into _row select x from up limit {changes};
+                drop table temp._row
+            """
             self.skipped_changes -= self._execute(connection, Statement("executescript", script))[0].changes
+
+
+def _last_changes(connection: Any, outcome: Outcome) -> int:
+    with contextlib.suppress(_sqlite3.Error):
+        if outcome.lastrowid is not None:
+            return int(_sqlite3.Cursor(connection).execute("select changes()").fetchone()[0])
+    return 0
 
 
 def _is_in_transaction(connection: Any) -> bool:

@@ -35,31 +35,6 @@ def unheld() -> str | None:
     return next((it.path for it in _sort()[1] if it.status.st_nlink), None)
 
 
-class Databases:
-    """The process's SQLite files, where a replay would find its own writes. It asks no connection, as a pickle does."""
-
-    def __init__(self) -> None:
-        self._descriptors: list[int] = []
-        self._versions: list[tuple[int, int] | None] = []
-
-    def find(self) -> bool:
-        """Whether there are any."""
-        self._descriptors = [it.descriptor for it in _sort()[0] if it.status.st_nlink and _is_database(it)]
-        return bool(self._descriptors)
-
-    def is_due(self) -> bool:
-        """Whether one has changed since this was last asked."""
-        earlier, self._versions = self._versions, list(map(_version, self._descriptors))
-        return earlier != self._versions
-
-
-def _version(descriptor: int) -> tuple[int, int] | None:
-    with contextlib.suppress(OSError):
-        status = os.fstat(descriptor)
-        return status.st_size, status.st_mtime_ns
-    return None
-
-
 def _sort() -> tuple[list[_File], list[_File]]:
     """Those that can be held, and the others. A map of Python's has a descriptor of its own."""
     files = []
@@ -89,7 +64,7 @@ def _can_be_held(file: _File, openings: int) -> bool:
 
 
 def _is_database(file: _File) -> bool:
-    """SQLite begins each transaction by looking for what has changed."""
+    """Its statements are recorded, and SQLite begins each transaction by looking for what has changed."""
     return os.pread(file.descriptor, len(_SQLITE), 0) == _SQLITE
 
 

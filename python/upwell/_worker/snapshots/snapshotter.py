@@ -19,7 +19,7 @@ from upwell._native import Capturer, Performer, Recorder, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import locations, made
+from upwell._worker.inputs import locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, signals
 from upwell._worker.snapshots.machines import Needs
@@ -130,11 +130,16 @@ class Snapshotter:
         with unrecorded(), signals.deferred():
             self._await_writer()
             self.is_in_use = self._has_no_pickle = True
-            failures = self._pace.failures
-            if self._take(run):
-                return True
-            self._await_writer()
-            return self._pace.failures <= failures
+            for _ in range(_FAILURES_BEFORE_PICKLES):  # A machine that was asked may just have died.
+                failures = self._pace.failures
+                if self._take(run):
+                    return True
+                self._await_writer()
+                if self._pace.failures <= failures:
+                    return True
+                if process.actor is None or process.actor.uses_pickles():
+                    break
+            return False
 
     def _await_writer(self) -> None:
         while self._is_busy():
@@ -171,7 +176,7 @@ class Snapshotter:
     def _is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool) -> bool:
         if self._is_busy():
             return False
-        with _unseen_reads(), contextlib.suppress(OSError):
+        with native_reads.unseen(), contextlib.suppress(OSError):
             return self._pace.is_due(first_after_s, has_history=has_history, is_pressing=is_pressing)
         return False
 
@@ -182,7 +187,7 @@ class Snapshotter:
             return False
         subject, self._is_capturing = _subject(run), True
         try:
-            with unrecorded(), _unseen_reads():
+            with unrecorded(), native_reads.unseen():
                 return self._capture(subject, run, cursor, is_rehearsal)
         except Exception as reason:  # Whatever it is, the code that was interrupted must not meet it.
             self._pace.restart()
@@ -340,8 +345,3 @@ def _gauges() -> list[int]:
             if _GAUGES.fullmatch(os.readlink(f"/proc/self/fd/{name}")):
                 found.append(int(name))
     return found
-
-
-def _unseen_reads() -> contextlib.AbstractContextManager[None]:
-    """What the engine reads from /proc is no input of the actor's."""
-    return process.actor.inputs.native_reads.ignored() if process.actor else contextlib.nullcontext()
