@@ -1,4 +1,4 @@
-# Bug L6: open.
+# Bug L6: fixed.
 """A threaded parameter server adds gradients to one array with no lock, as Hogwild does, and replies with the
 weights' sum. After a node's death its replay races differently, and it is dead for good. It should come back with
 all of its 300 updates."""

@@ -59,7 +59,7 @@ class Strand:
         self.part = turns.script.parts.pop(name) if name in turns.script.parts else Part()
         self.point: Point = 0, 0
         self.turn_at = 0.0
-        self.ident = 0
+        self.ident = self.native_id = 0
         self.is_background = False
         """What it asks of the engine just now, it asks for no step."""
         self.is_over = False
@@ -85,7 +85,7 @@ class Strand:
     def begin(self) -> None:
         """Makes this the calling thread's strand, and waits for its first turn."""
         self.ident, self.trap = threading.get_ident(), Trap(self._catch_up)
-        here.strand = self
+        here.strand, self.native_id = self, threading.get_native_id()
         self.is_pinned = True
         self.turns.take(self, TURN)
         self.go_on()

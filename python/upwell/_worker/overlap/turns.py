@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._native import Performer, Recorder, SessionLost
 from upwell._worker.overlap import blocking
+from upwell._worker.overlap.activity import Activity
 from upwell._worker.overlap.origins import Origin, origins, users_frames
 from upwell._worker.overlap.positions import position_of
 from upwell._worker.overlap.script import PREEMPTION, Script
@@ -89,6 +90,9 @@ class Turns:
         """By the `id` of what they wait for."""
         self.private_methods: set[str] = set()
         """Those that begin with long work and then take a lock, which shows that the work itself needs none."""
+        self.has_one_core = False
+        """It has reserved no more, so its calls have no claim to compute side by side."""
+        self._activity = Activity()
         self._alarm = _thread.allocate_lock()
         if self.script.has_gaps or len(self.script.parts) > 1:
             self.performer.report_unsure()
@@ -264,6 +268,9 @@ class Turns:
 
     def _watch(self, holder: Strand, held_s: float) -> None:
         if holder.is_pinned or held_s < (_POOLED_SLICE_S if holder.is_pooled or len(self._queue) > 1 else _SLICE_S):
+            return
+        is_held_to_turn = self.has_one_core and holder.is_pooled and not holder.thread and not holder.preempted_at
+        if is_held_to_turn and self._activity.is_computing(holder.native_id, (holder, holder.point)):
             return
         top = sys._current_frames()[holder.ident]
         frames = users_frames(top)

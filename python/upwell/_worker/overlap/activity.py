@@ -1,0 +1,44 @@
+"""Tells a strand that is computing in a library from one that is waiting in it, by asking the kernel.
+
+Two that compute side by side may race for an array, in an order that nothing records. So one keeps its turn while it
+computes, for as long as the others can be asked to wait.
+"""
+
+from __future__ import annotations
+
+import io
+import platform
+import time
+
+_MAX_CPU_NS = 100_000_000
+"""Between two of its synchronisation points."""
+_LOCK_PATIENCE_S = 0.02
+"""A wait for the interpreter's lock, or for a library's own threads, looks like one for a lock that is held."""
+_FUTEX = b"202" if platform.machine() == "x86_64" else b"98"
+
+
+class Activity:
+    def __init__(self) -> None:
+        self._stretch: object = None
+        self._first_ns = self._last_ns = 0
+        self._active_at = 0.0
+
+    def is_computing(self, thread_id: int, stretch: object) -> bool:
+        """`stretch` changes at each of its synchronisation points."""
+        try:
+            call, cpu_ns = _first_word(thread_id, "syscall"), int(_first_word(thread_id, "schedstat"))
+        except (OSError, ValueError):
+            return False
+        now = time.monotonic()
+        if stretch != self._stretch:
+            self._stretch, self._first_ns, self._active_at = stretch, cpu_ns, now
+        is_running = call in (b"running", b"-1")  # The second is a page fault.
+        if is_running or cpu_ns != self._last_ns:
+            self._active_at, self._last_ns = now, cpu_ns
+        is_held_up = call == _FUTEX and now - self._active_at < _LOCK_PATIENCE_S
+        return (is_running or is_held_up) and cpu_ns - self._first_ns < _MAX_CPU_NS
+
+
+def _first_word(thread_id: int, name: str) -> bytes:
+    with io.FileIO(f"/proc/self/task/{thread_id}/{name}") as file:
+        return file.read(64).split(maxsplit=1)[0]
