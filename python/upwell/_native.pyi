@@ -335,6 +335,10 @@ class Checkpoint:
     def is_leaving(self) -> bool:
         """Whether the actor is about to move."""
 
+    @property
+    def is_tied(self) -> bool:
+        """Whether it is, and could come back only on a machine that its images fit."""
+
 @final
 class PastTurns:
     """Comes before a concurrent actor's replay: some of what it reported, and steps that will not be run again."""

@@ -307,7 +307,8 @@ impl Op {
 /// What an actor's history has come to, for a worker that weighs an image against it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Backlog {
-    /// It is long, or keeps much alive, however little the processor has had to do.
+    /// It is long, or keeps much alive, however little the processor has had to do. If the actor is leaving, it has
+    /// been too much to keep, so that only an image can bring the actor back.
     pub is_heavy: bool,
     /// The actor is about to move, and would have to replay it.
     pub is_leaving: bool,

@@ -27,7 +27,8 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
         }
         Order::Checkpoint(backlog) => {
             let is_pressing = backlog.is_heavy || !client.refers_to_all(&backlog.handles);
-            Checkpoint { is_pressing, is_leaving: backlog.is_leaving }.into_bound_py_any(py)
+            let (is_leaving, is_tied) = (backlog.is_leaving, backlog.is_leaving && backlog.is_heavy);
+            Checkpoint { is_pressing, is_leaving, is_tied }.into_bound_py_any(py)
         }
         Order::Turns { pieces, skipped } => {
             let pieces = pieces.iter().map(|piece| PyBytes::new(py, piece).unbind()).collect();
@@ -190,6 +191,8 @@ pub struct Checkpoint {
     is_pressing: bool,
     #[pyo3(get)]
     is_leaving: bool,
+    #[pyo3(get)]
+    is_tied: bool,
 }
 
 #[pyclass(frozen, get_all, module = "upwell._native")]

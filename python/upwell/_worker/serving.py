@@ -118,6 +118,8 @@ class Worker:
             self.snapshots.stand_down()
         elif self.snapshots.between_calls(order):
             return  # This process has been restored, and it was another that had the order.
+        elif order.is_tied and actor.uses_pickles():  # Its image would not fit where it is going.
+            state = actor.save()
         self._session.checkpoint(state)
 
     def die_of(self, error: BaseException) -> NoReturn:

@@ -49,6 +49,13 @@ def upgrade(library):
     os.replace(f"{DIR}/update", library)
 
 
+def hide_avx2():
+    """A command that has the machines of its mount namespace lack it."""
+    with open("/proc/cpuinfo") as real, open(f"{DIR}/cpuinfo", "w") as lesser:
+        lesser.write(real.read().replace(" avx2", ""))
+    return f"mount --bind {DIR}/cpuinfo /proc/cpuinfo"
+
+
 def lose(name):
     kill(node_of("actors", name))
 

@@ -24,9 +24,7 @@ def main():
     tickets = Tickets.remote()
     calls = keep_busy(tickets, 7)
     time.sleep(2)
-    with open("/proc/cpuinfo") as real, open(f"{DIR}/cpuinfo", "w") as lesser:
-        lesser.write(real.read().replace(" avx2", ""))
-    subprocess.run(["mount", "--bind", f"{DIR}/cpuinfo", "/proc/cpuinfo"], check=True)  # In this case's own namespace.
+    subprocess.run(hide_avx2(), shell=True, check=True)  # In this case's own namespace.
     lose("Tickets")
     return differs(answer(tickets.work.remote()), calls)
 

@@ -61,6 +61,11 @@ impl Job {
         self.fallback().is_some()
     }
 
+    /// Whether only a machine that its images fit can bring it back.
+    pub fn rests_on_images(&self) -> bool {
+        self.is_captured() && self.fallback().is_none_or(|fallback| fallback.is_image)
+    }
+
     pub(super) fn held_by_fallback(&self) -> impl Iterator<Item = ObjectId> {
         self.fallback().into_iter().flat_map(|fallback| fallback.holds.iter().copied())
     }

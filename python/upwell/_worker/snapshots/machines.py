@@ -62,6 +62,10 @@ class Machines:
     def __init__(self, session: Session) -> None:
         self._session = session
         self._agreed: tuple[Any, float] | None = None
+        self.last_objection: str | None = None
+
+    def forget_answers(self) -> None:
+        self._agreed = self.last_objection = None
 
     def objection(self, requirements: bytes, needs: Needs) -> str | None:
         """None if as many machines could take it as hold copies of it, or all that could run its job at all."""
@@ -88,6 +92,7 @@ class Machines:
         if wanted and any(_inode_of(path) != inode for path, inode in made.items()):
             raise InterruptedError("its files changed while other machines were looking for them")
         if wanted:
+            self.last_objection = objection
             return objection
         self._agreed = question, time.monotonic() + _TRUSTED_FOR_S
         return None

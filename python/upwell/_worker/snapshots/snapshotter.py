@@ -108,12 +108,25 @@ class Snapshotter:
         is_news, self.is_in_use, self._has_no_pickle = not self._has_no_pickle, True, True
         is_urgent = order.is_pressing or process.actor.settings.checkpoint == "snapshot"
         first_after_s = 0 if is_urgent else _FIRST_BETWEEN_CALLS_S
+        if order.is_tied:
+            return self._take_or_turn_to_pickles()
         is_last_chance = order.is_leaving and not self._is_busy()
         if is_last_chance or self._is_due(first_after_s, has_history=True, is_pressing=order.is_pressing):
             return self._has_lull() and self._take(None)
         # It may be long until one is worth its cost, but if it has no pickle either its owner should hear so now.
         is_news &= process.actor.uses_pickles() and not process.actor.background
         return is_news and not self._is_busy() and self._take(None, is_rehearsal=True)
+
+    def _take_or_turn_to_pickles(self) -> bool:
+        """The machines that agreed to its last image may all have been replaced. True in a restored process."""
+        self._await_writer()
+        self._writing.machines.forget_answers()
+        if self._has_lull() and self._take(None):
+            return True
+        self._await_writer()
+        if process.actor and (objection := self._writing.machines.last_objection):
+            process.actor.turn_to_pickles(objection)
+        return False
 
     def _has_lull(self) -> bool:
         """If so, no turn begins until the order is over."""

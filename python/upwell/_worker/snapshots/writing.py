@@ -51,9 +51,9 @@ class Declined(Exception):
 class Writing:
     def __init__(self, session: Session, capturer: Capturer) -> None:
         self.base: Base | None = None
+        self.machines = Machines(session)
         self._session = session
         self._capturer = capturer
-        self._machines = Machines(session)
         self._tried = b""
         """The requirements of the last image that was tried."""
 
@@ -70,7 +70,7 @@ class Writing:
                 if is_whole or written.requirements != self._tried:
                     cost_s += _native.try_image([image] if is_whole else [image, *self._bytes_of_base()])
                     self._tried = written.requirements
-                if objection := self._machines.objection(written.requirements, needs):
+                if objection := self.machines.objection(written.requirements, needs):
                     raise Declined(objection)
                 if base is None or is_whole:
                     base = Base(self._capturer.name_base(), written.index, written.size)

@@ -70,6 +70,8 @@ pub(crate) struct Host {
     max_in_flight: Option<usize>,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
     pub is_leaving: bool,
+    /// It is leaving, and has yet to be asked whether its images fit the machines that there now are.
+    must_ask_for_fit: bool,
     /// It is to leave because it is idle and its driver is absent.
     pub is_suspending: bool,
     pub keeps_no_history: bool,
@@ -134,6 +136,7 @@ impl Host {
             is_unsure: false,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
             is_leaving: false,
+            must_ask_for_fit: false,
             is_suspending: false,
             keeps_no_history: false,
             farewell_by: None,
@@ -284,13 +287,25 @@ impl Host {
         }
     }
 
+    pub fn set_leaving(&mut self, ledger: &Ledger, is_leaving: bool) {
+        if is_leaving != std::mem::replace(&mut self.is_leaving, is_leaving) {
+            self.must_ask_for_fit = is_leaving && self.is_tied(ledger);
+        }
+    }
+
+    /// Whether it is to move, and only a machine that its images fit could take it.
+    fn is_tied(&self, ledger: &Ledger) -> bool {
+        !self.is_suspending && ledger.tables().job(self.job).is_some_and(Job::rests_on_images)
+    }
+
     /// How many steps a checkpoint would cover, if one can be taken.
     fn steps_to_cover(&self) -> Option<u64> {
         let uncovered =
             self.next.filter(|next| *next >= self.scripted && !self.is_being_replaced())?.saturating_sub(self.covered);
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
         // A background loop would otherwise keep a leaving actor here for ever.
-        let is_stale = uncovered > 0 || ((self.has_new_turns || self.reminders > 0) && !self.is_leaving);
+        let has_news = if self.is_leaving { self.must_ask_for_fit } else { self.has_new_turns || self.reminders > 0 };
+        let is_stale = uncovered > 0 || has_news;
         let is_free = matches!(self.checkpoint, Checkpoint::None) && !self.is_imaging;
         (is_stale && !is_futile && !self.keeps_no_history && is_free).then_some(uncovered)
     }
@@ -359,8 +374,11 @@ impl Host {
                 backlog = ledger.tables().backlog(self.job, index, HEAVY_BYTES);
                 let works_unasked = self.has_new_turns && index == self.covered;
                 backlog.is_heavy |= works_unasked || self.vitals.uncovered() >= HEAVY_TIME;
-                backlog.is_leaving = self.is_leaving;
+                if self.is_leaving {
+                    (backlog.is_leaving, backlog.is_heavy) = (true, self.is_tied(ledger));
+                }
             }
+            self.must_ask_for_fit = false;
             self.reminders = match backlog.is_heavy || !backlog.handles.is_empty() {
                 true if index > self.covered => MAX_REMINDERS,
                 true => self.reminders.saturating_sub(1),

@@ -209,7 +209,8 @@ impl Executor {
 
     /// The worker of an actor that can move now without replaying anything that a checkpoint could cover.
     pub fn packed_actor(&self, ledger: &Ledger) -> Option<SessionId> {
-        let packed = self.hosts.iter().filter(|(actor, host)| self.is_packed(host) && !is_pinned(ledger, **actor));
+        let leaving = self.hosts.iter().filter(|(actor, host)| host.is_leaving && !is_pinned(ledger, **actor));
+        let packed = leaving.filter(|(_, host)| self.is_packed(host));
         packed.map(|(_, host)| host.session).min()
     }
 
@@ -365,7 +366,7 @@ impl Executor {
         self.checkpoints.review(cx, self.hosts.values().map(|host| host.schedule.work()));
         let Some(host) = self.hosts.get_mut(&actor) else { return };
         host.schedule.set_crowding(self.checkpoints.crowding);
-        host.is_leaving = host.is_suspending || (self.is_draining && !is_pinned(ledger, actor));
+        host.set_leaving(ledger, host.is_suspending || (self.is_draining && !is_pinned(ledger, actor)));
         host.record_checkpoint(cx, ledger, keeper, &mut self.checkpoints);
         if !self.drafts.is_under_way(host.session) {
             host.end_image(cx.now, &mut self.checkpoints);

@@ -1,0 +1,30 @@
+# Bug L7: open.
+"""An actor's library has asked C for its PID, and kept it. Restored from an image, it signals a process that is gone.
+It should reach itself."""
+
+import ctypes
+
+from _tools import *
+
+
+@ray.remote(runtime_env={"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.2"}})
+class Watcher:
+    def __init__(self):
+        self.library = ctypes.CDLL(None)
+        self.pid = self.library.getpid()
+
+    def is_alive(self):
+        return self.library.kill(self.pid, 0) == 0
+
+
+def main():
+    start()
+    watcher = Watcher.remote()
+    assert until(lambda: get(watcher.is_alive.remote()) and '"snapshot"' in cli("list", "actors", "--json"))
+    old = get(watcher.__ray_call__.remote(lambda it: it.pid))
+    kill(node_of("actors", "Watcher"))
+    until(lambda: not psutil.pid_exists(old))
+    return differs(answer(watcher.is_alive.remote()), True)
+
+
+run(main)
