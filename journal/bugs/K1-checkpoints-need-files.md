@@ -14,4 +14,8 @@ hole. A working folder that has gone is made again. Whatever else fails has [the
 
 **Cost.** Each such file once more on every copy. An image's writer reads it again each time. Not measured. Images have a new format, and older ones are refused.
 
-**What is left.** A file of over 64 MB is needed in place.
+## Still open
+
+A file of over 64 MB is needed in place. If it is removed while an actor has it open, and the actor's history has outgrown its fallback, the actor waits until the file is put
+back: `large_input_removed.py`. A copy of a data set on each machine would fill the disks. A hard link costs nothing, but was given up: it cannot cross file systems, and it would keep a
+user's data on the disk after they had deleted it, with nothing to say when the last image that needs it has gone.

@@ -18,5 +18,20 @@ ahead of its checkpoint, where before they were left out. The time was not measu
 resources were never freed, which the simulator's seed 8100555 showed. Such a fallback is now dropped too, so an actor that is shown refs and reads none has a
 shorter one. The test is `fallback_keeps_an_actor_alive.py`. Asking for the value and deciding when it comes would keep more, and was not tried.
 
-**What is left.** A job whose history has outgrown its fallback still waits for a machine that fits. Keeping histories in blobs would move that limit to the size of the disks.
-Carrying the libraries would cure the first case, but PyTorch's are 3 GB. Neither was tried.
+## Beyond the fallback
+
+Any busy actor outgrows its fallback within minutes, and images are the default. So an update of libc, or a move to newer machines, left a plain counter waiting, where its pickle had survived both.
+
+- Each machine that agrees to an image keeps *spares* of its libraries, in `/var/tmp/upwell-libraries-UID` (`crates/snapshot/src/image/spares.rs`). A restore maps the spare if the file
+  at the path has changed, so the process goes on with what it had loaded, as a living one does. The test is `library_upgraded_under_old_actor.py`.
+- An actor that is drained, and that only an image could bring back, takes another and asks the machines afresh. If they object, it leaves as a pickle. The test is `old_actor_is_drained_to_lesser_machines.py`.
+
+**Cost.** About 50 MB on each machine for Python and Upwell, copied once for each version. The folder keeps to 2 GB, and takes nothing more when its disk has under 1 GB free. A drain waits for one more image of each old actor.
+
+**Given up.** Hard links in the node's folder would have served libraries of any size. But whatever was done to that folder, such as a `chmod -R` or a test's damage, would have been done to the system's libraries.
+A pickle beside every image would run the user's hooks in every actor ([K7](K7-pickling-harms-the-actor.md)).
+
+## Still open
+
+An actor whose history has outgrown its fallback waits for a machine that fits if its node *dies*, and those that are left lack a processor feature or never had its libraries:
+`old_actor_dies_among_lesser_machines.py`. So it does if a library of over 64 MB, such as PyTorch's, is upgraded before its next image. Nothing is lost. Only the whole history would cure that, and it would fill the disks.

@@ -21,5 +21,11 @@ kilobytes. The crowd of a hundred old actors, the hour's run and the full size w
 
 An actor whose history has outgrown its fallback now needs a machine with the same processor features and libraries, Upwell's own among them. `Reply::Checkpoint` has a `Backlog`.
 
-**What is left.** An actor that [has pickles](../../docs/checkpoints.md) can still meet this: one with a GPU, a database or a writable map, one with a socket or a child process once it has worked for some
-twenty seconds, and one with threads for the call that could not be replayed. A drill still tries pickles.
+The main job and the check on a narrow link ask for no pickles. Of the tests and benchmarks that were given `checkpoint="pickle"`, each is of pickles or needs an actor with no checkpoint, but for one:
+the benchmark of an actor's pauses, which now measures images. [Actors on real libraries](K11-actors-on-real-libraries.md) has a later trial.
+
+## Still open
+
+An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7: `pickled_actor_loses_a_handler.py`. That is one with a GPU, a writable map or a database in WAL mode, one with a socket or a child
+process once it has worked for some twenty seconds, and one with threads for the call that could not be replayed. [K11](K11-actors-on-real-libraries.md) took open files, other databases and HTTP connections off that list.
+The rest have state outside the process, which no image holds, so the only other choice is to keep all of their calls for ever.

@@ -10,4 +10,7 @@
 
 **Cost.** None that was measured.
 
-**What is left.** C code that has kept the PID is not seen. And `psutil` compares the time at which the process began before it signals one, so `is_running()` may be false.
+## Still open
+
+C code that has kept the PID is not seen: `c_keeps_old_pid.py`. Only a privileged process can choose its PID, which may be taken on the next machine, and a library's system calls cannot be caught from
+Python. And `psutil` compares the time at which the process began before it signals one, so `is_running()` may be false.

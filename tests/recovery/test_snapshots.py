@@ -9,6 +9,7 @@ import http.server
 import os
 import random
 import shutil
+import signal
 import socket
 import sqlite3
 import sys
@@ -581,3 +582,23 @@ def test_an_actor_has_snapshots_with_a_connection_kept_alive(testbed, tmp_path):
             assert check_images(testbed, Poster.remote(server.server_port), "Poster", tmp_path) == len(posts)
         finally:
             server.shutdown()
+
+
+def test_a_reply_gets_its_snapshot_though_a_machine_that_is_asked_has_just_died(idle_testbed):
+    @upwell.remote
+    class Reader:
+        def read(self):
+            libc = ctypes.CDLL(None)
+            descriptor = libc.open(os.fsencode(sys.executable), os.O_RDONLY)
+            libc.read(descriptor, ctypes.create_string_buffer(4096), 4096)
+            libc.close(descriptor)
+
+    idle_testbed.start()
+    reader = Reader.remote()
+    upwell.get(reader.__ray_ready__.remote())
+    spared = idle_testbed.node_of("Reader"), upwell.get_runtime_context().get_node_id()
+    victim = next(node for node in idle_testbed.cluster.nodes() if node["id"] not in spared)
+    os.kill(victim["pid"], signal.SIGSTOP)
+    upwell.get(reader.read.remote())
+    idle_testbed.kill_node(victim["id"])
+    assert idle_testbed.listed("Reader")[0]["restores_from"] in ("savepoint", "snapshot")
