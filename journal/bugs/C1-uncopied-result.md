@@ -17,4 +17,5 @@ whose earlier figures for recomputing were taken before this. Re-runs may oversu
 was measured. Protocol: `Op::Unrepeatable`.
 
 Still open: installed packages are trusted to stay as they are, and to agree between machines, while a value is held. After an upgrade
-and a death, such a value raises `NondeterminismError`. `tests/bugs/calls/uncopied_result_after_upgrade.py` shows it.
+and a death, such a value raises `NondeterminismError`. `tests/bugs/calls/uncopied_result_after_upgrade.py` shows it. No re-run can give the old bytes once the old
+code has gone, so the only cure is to copy every result, and to have no lineage.

@@ -14,7 +14,8 @@ like. Its first interrupt lands in the import of the futures' module. Of 3,000 i
 held, which gives just that hang. So `init` now imports it. That this was the cause is likely, and not proven.
 
 A second cause was found by aiming 21,000 interrupts at `ref.future()`. It started its thread with `threading`, which lost 3 of them in a
-weak reference's callback, so that a loop never ended, and turned 5 into `RuntimeError`. Another thread now does that.
+weak reference's callback, so that a loop never ended, and turned 5 into `RuntimeError`. Another thread now does that. Since then the first program
+has been right 25 times in 25 on a busy machine.
 
 **Tests.** `tests/bugs/calls/interrupt_is_lost_in_a_future.py`,
 `interrupt_leaves_batch_open.py`, `interrupt_breaks_later_futures.py`,

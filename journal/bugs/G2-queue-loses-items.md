@@ -21,4 +21,4 @@ A thousand waiting readers also filled the actor, so that no `put` got in. It no
 **Cost.** A `get` that has to wait is three calls, and an item wakes every waiting reader, who are not served in order. Not
 measured.
 
-Still open: a driver that is killed while the reply to its take is on the way loses that item, as it would a moment later.
+**What is left.** A driver that is killed while the reply to its take is on the way loses that item, as it would a moment later.

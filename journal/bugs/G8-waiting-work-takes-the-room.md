@@ -17,4 +17,5 @@ and `displaced` in surveys.
 
 Still open: nothing is taken back from another program, nor from a group that was placed while the first was suspended. Room
 that is not yet enough for a displaced group is not kept for it, and a waiting actor may take a group's room or the reverse.
-`tests/bugs/extras/another_program_keeps_a_suspended_ones_gpu.py` shows the first.
+`tests/bugs/extras/another_program_keeps_a_suspended_ones_gpu.py` shows the first. To evict the other program would only make that one wait instead, and
+never to lend the room would make a dead script's next run wait for an hour. Killing the other actor, or adding a node, ends the wait.

@@ -10,8 +10,8 @@
 
 **Tests.** In `tests/bugs/reruns`: `clock_compared_with_array.py`, `imap_unordered_is_ordered.py` and `stand_ins_raise_in_plain_code.py`.
 
-**Python's own tests** of the patched modules were then run inside a task: about 9,000, in 65 modules. `tests/test_standard_library.py` keeps
-the quick ones. They found these:
+**Python's own tests** of the patched modules were then run inside a task: about 11,000, in 65 suites, and those of threads and event loops inside actors too.
+`tests/test_standard_library.py` keeps the quick ones. They found these:
 
 | What | Fix |
 |---|---|
