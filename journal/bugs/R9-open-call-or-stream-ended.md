@@ -9,6 +9,9 @@ from one site: the re-run's are taken for those that were saved, and the driver 
 
 **Tests.** `tests/bugs/reruns/open_call_that_differs_kills_actor.py` and `stream_that_differs_is_cut_off.py`, `tests/test_generators.py`, and the simulator's half-read stream.
 
+Once such a call had finished, its actor died at the next failure, since no replay could agree with both attempts. It is now checkpointed with its reply:
+`test_an_open_call_that_has_differed_is_never_replayed`.
+
 **Another order.** If the re-run yielded the same items in another order, some came twice and others never. A job now keeps eight bytes of the digest of each of its
 last 4,096 items. The worker holds back what falls in a saved item's place without being one, and yields that when the saved one comes late (`_worker/items.py`).
 It gives up if a value recurs, or at 256 MB. The tests are `stream_mixes_two_orders.py` and `test_a_stream_has_each_item_once_in_whatever_order_a_rerun_yields`.

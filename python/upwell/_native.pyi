@@ -388,6 +388,9 @@ class Recorder:
         """Whether an earlier attempt may have gone on from here to change the outside world."""
 
     @staticmethod
+    def take_difference() -> bool:
+        """Whether the call that is ending has not done just what is in its history."""
+    @staticmethod
     def has_diverged() -> bool:
         """Whether a replay in this process has differed, and has gone on."""
 

@@ -110,6 +110,22 @@ def test_an_open_call_that_differs_goes_on_and_repeats_no_call(testbed, tmp_path
     assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
 
 
+@pytest.mark.parametrize("after_crash", [1, 3])
+def test_an_open_call_that_has_differed_is_never_replayed(testbed, tmp_path, after_crash):
+    @upwell.remote
+    class Feeder:
+        def feed(self, sink):
+            return feed._function(sink, tmp_path / "ran", after_crash)
+
+        def ping(self):
+            return "alive"
+
+    feeder = Feeder.remote()
+    upwell.get(feeder.feed.remote(Sink.remote()))
+    upwell.kill(feeder, no_restart=False)
+    assert upwell.get(feeder.ping.remote()) == "alive" and len(divergences(testbed)) == 1
+
+
 def test_a_poisonous_call_fails_without_its_actor_and_repeats_no_call(testbed):
     fickle = Fickle.remote(sink := Sink.remote())
     with pytest.raises(ActorUnavailableError):

@@ -43,6 +43,8 @@ pub struct Inputs {
     pub is_capture_unrepeatable: bool,
     /// The replay of one of its steps has differed, and it has gone on regardless.
     has_diverged: bool,
+    /// The same, since a call last ended.
+    has_just_diverged: bool,
 }
 
 #[derive(Default)]
@@ -100,12 +102,14 @@ impl RecordedInputs for Inputs {
     }
 
     fn handle_caught_up(&mut self, step: TaskId, has_diverged: bool) {
-        self.has_diverged |= has_diverged;
+        if has_diverged {
+            self.handle_difference();
+        }
         self.advance(step, |inputs| (inputs.has_history, inputs.has_diverged) = (false, has_diverged));
     }
 
     fn handle_difference(&mut self) {
-        self.has_diverged = true;
+        (self.has_diverged, self.has_just_diverged) = (true, true);
     }
 
     fn take_ahead_of(&mut self, within: Option<TaskId>, branch: impl Fn() -> Branch, op: &Op) -> Vec<(TaskId, Bytes)> {

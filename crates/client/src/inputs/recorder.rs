@@ -169,6 +169,13 @@ impl Recorder<'_> {
         self.0.author.exchange.lock().is_ok_and(|state| state.session.inputs.has_diverged)
     }
 
+    /// Whether the call that is ending has not done just what is in its history, so that no replay could.
+    pub fn take_difference(self) -> bool {
+        let state = self.0.author.exchange.lock();
+        let has_diverged = state.is_ok_and(|mut state| std::mem::take(&mut state.session.inputs.has_just_diverged));
+        has_diverged || self.is_replaying()
+    }
+
     pub fn read_clock(self, site: Site, clock: Clock) -> i64 {
         let read = |inputs: &mut StepInputs, branch| {
             let lags = inputs.is_behind() || (!inputs.has_diverged && inputs.tape.is_replaying(branch));

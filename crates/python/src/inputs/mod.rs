@@ -92,6 +92,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn take_difference() -> bool {
+        recorder().is_some_and(|it| it.take_difference())
+    }
+
+    #[staticmethod]
     fn has_diverged() -> bool {
         recorder().is_some_and(|it| it.has_diverged())
     }

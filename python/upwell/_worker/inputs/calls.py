@@ -46,11 +46,12 @@ class CallInputs:
         if run.finished:
             self._warn_of_trust(run, has_gap=bool(usage and usage[1]))
             return None
+        has_differed = Recorder.take_difference()
         if is_saved_anyway:
             return None
         tape_bytes, has_gap = usage or (0, False)
         is_cheaper = tape_bytes > max(_SMALL_TAPE_BYTES, self.state_bytes)
-        is_due = self.is_saveable and (is_cheaper or has_gap or is_unrecorded)
+        is_due = self.is_saveable and (is_cheaper or has_gap or is_unrecorded or has_differed)
         checkpoint = self._save() if is_due else None
         if checkpoint is None and is_unrecorded:
             Recorder.record(_UNRECORDED, b"")

@@ -140,6 +140,8 @@ class Snapshotter:
 
     def with_reply(self, run: Run) -> bool:
         """Takes a savepoint after a call's last line. Returns whether that has been kept."""
+        if Recorder.is_replaying():  # It has left out some of its history, which no savepoint cuts.
+            return False
         with unrecorded(), signals.deferred():
             self._await_writer()
             self.is_in_use = self._has_no_pickle = True
