@@ -39,6 +39,10 @@ so the node now begins the step again to find out. That goes for an actor's open
 | A short code that was noise looked like another row's name, and 90 of 60 were applied | The call is asked of two cold processes. If they differ it is noise, unless logged calls then come in another order | `small_noise_applies_calls_twice.py` |
 | A wrong reply made the task raise before the logged call came | It is begun again. If it makes the very same call, that was no noise, and is applied | `test_a_wrong_reply_that_raises_before_the_logged_call_comes_is_taken_back` |
 
+A subject that all of a site's logged calls share, such as a worker's count of its tasks, is ignored too. So is a rising integer that goes with other arguments, once a
+cold process has begun it elsewhere. That was a worker's own count of its rows, and ten of sixty were lost: `workers_counter_shifts_calls.py`.
+If it was a cold cache after all, the logged call comes, and refutes that.
+
 Each costs one or two more attempts, as far as the first difference, and none of them is a retry.
 
 **Children.** A child with other arguments ran anew, and its calls were applied twice (`child_with_noise_repeats_calls.py`). One that is given a handle, has captured one

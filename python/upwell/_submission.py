@@ -18,6 +18,8 @@ if TYPE_CHECKING:
 
 _SUBJECTS = range(-1 << 15, 1 << 15)
 _LONGEST_NAME = 15
+_IS_NUMBERED = 1 << 15
+"""Marks an integer that goes with other arguments, and so may be only their serial number."""
 
 
 def subject_of(arguments: tuple[Any, ...]) -> int:
@@ -28,10 +30,10 @@ def subject_of(arguments: tuple[Any, ...]) -> int:
     names = 0
     for value in arguments:
         if type(value) is int and value in _SUBJECTS:
-            return value & 0xFFFF
+            return value % _IS_NUMBERED | (_IS_NUMBERED if len(arguments) > 1 else 0)
         if type(value) is str and len(value) <= _LONGEST_NAME:
             names = zlib.crc32(value.encode(errors="replace"), names)
-    return names & 0xFFFF
+    return names % _IS_NUMBERED
 
 
 def has_handles(payload: Outgoing) -> bool:

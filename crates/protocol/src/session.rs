@@ -44,6 +44,13 @@ pub struct CallSite {
     pub subject: u16,
 }
 
+impl CallSite {
+    /// Its subject is an integer, and it has other arguments. The highest bit says so.
+    pub fn is_numbered(self) -> bool {
+        self.subject >> 15 == 1
+    }
+}
+
 /// A worker starts no task of a [`Reply::Bundle`] later than this, and keeps no result back for longer.
 pub const BUNDLE_LIFE: Duration = Duration::from_millis(1);
 

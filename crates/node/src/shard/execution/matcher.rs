@@ -36,6 +36,8 @@ pub(crate) enum Finding {
     },
     Steady,
     Noisy,
+    /// It is steady, but may be a serial number that each process counts up across its tasks.
+    Counted,
     /// An error came after a guess at this call. If it is made again just so, it was no noise, and the guess was wrong.
     Suspect(Digest),
     Cleared,
@@ -49,6 +51,27 @@ struct Guess {
     stack: u32,
     /// Another was made there before. Noise may hit on one of many logged values by chance, so it takes more to refute these.
     is_later: bool,
+}
+
+/// How the subjects of one stack's calls have gone.
+#[derive(Clone, Copy)]
+struct Trend {
+    last: u16,
+    is_several: bool,
+    is_constant: bool,
+    is_counting: bool,
+}
+
+impl Trend {
+    fn begin(site: CallSite) -> Self {
+        Trend { last: site.subject, is_several: false, is_constant: true, is_counting: site.is_numbered() }
+    }
+
+    fn follow(&mut self, CallSite { subject, .. }: CallSite) {
+        self.is_constant &= subject == self.last;
+        self.is_counting &= subject > self.last;
+        (self.last, self.is_several) = (subject, true);
+    }
 }
 
 /// The places of the events that are not matched yet.
@@ -65,6 +88,7 @@ struct Index {
     unordered: Set<u32>,
     /// Where the very same call has been made twice. Its subject is then a choice, such as an action, and names no row.
     repetitive: Set<u32>,
+    trends: Map<u32, Trend>,
     /// Where a call has been taken for one with other values.
     guessed_at: Set<u32>,
     /// One branch has done what another did before.
@@ -80,13 +104,17 @@ impl Matcher {
         self.findings.get(&stack) == Some(&finding)
     }
 
+    fn ignores_subjects(&self, stack: u32) -> bool {
+        matches!(self.findings.get(&stack), Some(Finding::Noisy | Finding::Counted))
+    }
+
     /// For a call that has been looked up. If it is a logged one whose place another has taken, that one was new after all.
     /// So were those whose subjects were taken for noise, if logged ones come in another order.
     pub fn refutes(&mut self, question: Digest, CallSite { stack, .. }: CallSite) -> bool {
         let unordered = self.index.as_ref().filter(|index| index.unordered.contains(&stack));
         let guess = self.guesses.get(&(question, stack)).filter(|guess| !guess.is_later || unordered.is_some());
         let was_order =
-            unordered.is_some_and(|index| index.guessed_at.contains(&stack)) && self.has_found(stack, Finding::Noisy);
+            unordered.is_some_and(|index| index.guessed_at.contains(&stack)) && self.ignores_subjects(stack);
         let wrong = guess.map(|guess| guess.stack).or(was_order.then_some(stack));
         self.findings.extend(wrong.map(|stack| (stack, Finding::Distrusted)));
         wrong.is_some()
@@ -97,7 +125,8 @@ impl Matcher {
         let mut first = std::mem::take(&mut self.first_guessed);
         first.retain(|stack, _| self.findings.get(stack).is_none_or(|finding| *finding == Finding::Steady));
         self.findings.extend(first.iter().map(|(stack, question)| (*stack, Finding::Suspect(*question))));
-        !first.is_empty()
+        let counted = self.findings.values_mut().filter(|finding| **finding == Finding::Counted);
+        counted.map(|finding| *finding = Finding::Distrusted).count() > 0 || !first.is_empty()
     }
 
     /// For a call that matches nothing: whether a cold process must make it again before anything is guessed.
@@ -110,7 +139,7 @@ impl Matcher {
         else {
             return false;
         };
-        if index.same_site(branch, site).is_some() || index.repetitive.contains(&site.stack) {
+        if index.same_site(branch, site).is_some() || index.names_no_rows(site.stack) {
             self.first_guessed.entry(site.stack).or_insert(question);
             if let Some(&Finding::Suspect(before)) = self.findings.get(&site.stack) {
                 self.findings
@@ -118,7 +147,9 @@ impl Matcher {
             }
             return is_warm;
         }
+        let is_counting = site.is_numbered() && index.trends.get(&site.stack).is_some_and(|trend| trend.is_counting);
         let finding = match self.findings.get(&site.stack) {
+            Some(Finding::Asked { question: before, .. }) if *before == question && is_counting => Finding::Counted,
             Some(Finding::Asked { question: before, .. }) if *before == question => Finding::Steady,
             Some(Finding::Asked { is_warm: false, .. }) => Finding::Noisy,
             Some(Finding::Asked { .. }) | None => Finding::Asked { question, is_warm },
@@ -208,11 +239,11 @@ impl Matcher {
 
     /// The guess for a call that matches nothing: it is the oldest one from its site, with other values in it.
     pub fn claim_alike<'a>(&mut self, history: &'a [Event], branch: Branch, site: CallSite) -> Option<&'a Event> {
-        let is_noisy = self.has_found(site.stack, Finding::Noisy);
+        let is_ignored = self.ignores_subjects(site.stack);
         let index = self.index_for_guess(history, site)?;
-        let names_no_row = is_noisy || index.repetitive.contains(&site.stack);
+        let names_no_row = is_ignored || index.names_no_rows(site.stack);
         let oldest = index.oldest(branch, Some(site.stack)).filter(|_| names_no_row);
-        let place = index.same_site(branch, site).filter(|_| !is_noisy).or(oldest)?;
+        let place = index.same_site(branch, site).filter(|_| !is_ignored).or(oldest)?;
         let (event, is_later) = (index.take(history, place), !index.guessed_at.insert(site.stack));
         if !index.repetitive.contains(&site.stack) && !index.common.contains(&event.question.0) {
             self.guesses.insert((event.question, site.stack), Guess { stack: site.stack, is_later });
@@ -253,6 +284,7 @@ impl Index {
             }
             if let Some(site) = site {
                 *callers.entry(site.stack).or_default().entry(branch).or_default() += 1;
+                index.trends.entry(site.stack).and_modify(|trend| trend.follow(site)).or_insert(Trend::begin(site));
             }
             if place >= matched {
                 index.by_question.entry((question.0, branch)).or_default().push_back(place);
@@ -261,6 +293,7 @@ impl Index {
                 index.calls += usize::from(event.is_call());
             }
         }
+        index.trends.retain(|_, trend| trend.is_several);
         // Several branches that loop at one site may be taking their work from one source.
         let may_share = |(branch, calls): (&Branch, &usize)| branch.shares_work || *calls > 1;
         callers.retain(|_, callers| callers.len() > 1 && callers.iter().any(may_share));
@@ -274,6 +307,11 @@ impl Index {
 
     fn oldest(&self, branch: Branch, stack: Option<u32>) -> Option<usize> {
         self.by_stack.range((branch, stack, 0)..=(branch, stack, usize::MAX)).next().map(|it| it.2)
+    }
+
+    /// A subject that never changes says at most which process is calling.
+    fn names_no_rows(&self, stack: u32) -> bool {
+        self.repetitive.contains(&stack) || self.trends.get(&stack).is_some_and(|trend| trend.is_constant)
     }
 
     fn same_site(&self, branch: Branch, site: CallSite) -> Option<usize> {
@@ -431,6 +469,22 @@ mod tests {
         let rerun = [(MAIN, 3, 31), (MAIN, 9, 21)];
         assert_eq!(matches(&[(MAIN, 1, 11), (MAIN, 2, 21)], rerun), [None, Some(1)]);
         assert_eq!(matches(&[(MAIN, 1, 11), (MAIN, 1, 11)], rerun), [Some(0), Some(1)]);
+    }
+
+    #[test]
+    fn a_subject_that_all_logged_calls_share_names_no_row() {
+        let logged = [(MAIN, 1, 71), (MAIN, 2, 71)];
+        assert_eq!(matches(&logged, [3, 4, 5].map(|question| (MAIN, question, 11))), [Some(0), Some(1), None]);
+        assert_eq!(matches(&logged, [(MAIN, 3, 11), logged[0], logged[1]]), [None, Some(0), Some(1)]);
+    }
+
+    #[test]
+    fn a_serial_number_that_begins_lower_shifts_nothing_unless_the_logged_calls_follow() {
+        let numbered = |number: u32, question| (MAIN, question, 10 * (1 << 15 | number) + 1);
+        let logged = [numbered(1, 11), numbered(2, 12)];
+        let recounted = [numbered(0, 20), numbered(1, 21), numbered(2, 22)];
+        assert_eq!(matches(&logged, recounted), [Some(0), Some(1), None]);
+        assert_eq!(matches(&logged, [numbered(0, 10), logged[0], logged[1]]), [None, Some(0), Some(1)]);
     }
 
     #[test]
