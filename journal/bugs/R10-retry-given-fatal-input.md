@@ -8,11 +8,12 @@
 
 **Tests.** `tests/bugs/reruns/retry_is_given_fatal_input.py`, and the marker's test in `tests/test_crashes.py`.
 
-Three kinds of retry were still given the fatal input, and with no limit on retries they went on for ever.
+Four kinds of retry were still given the fatal input, and with no limit on retries they went on for ever.
 
 | Whose | Fix | Test |
 |---|---|---|
 | An actor's call that had read it before a call of its own | It forgets as a task does. If it then asks for other calls in place of the logged ones, it fails alone | `test_so_does_a_call_whose_marker_is_older…` in `tests/test_crashes.py` |
+| One that had drawn it from its actor's global generators, which were seeded before the call | They are seeded afresh when it forgets | `tests/bugs/retries/call_draws_the_fatal_number_again.py` |
 | A step whose savepoint held it | It falls back behind its savepoints. Doing that work again is no progress, so one that always crashes still ends | `tests/bugs/retries/savepoint_holds_a_fatal_input.py` |
 | A task with no last retry, which changed a file after its last call | It forgets the rest after ten | `test_a_task_with_endless_retries…` |
 

@@ -116,7 +116,10 @@ fn is_spared_by_its_inputs(d: &mut Delivery, StepId { job: id, index }: StepId, 
     let retries_left = max_retries(job, index).saturating_sub(deaths.charged);
     let step = job.step_mut(index);
     let can_go_back = step.is_cut && has_fallback;
-    let (has_tail, has_rest) = (step.has_provisional_inputs(), is_alone && (can_go_back || !step.inputs.is_empty()));
+    // A call that has a history draws from its actor's generators as it did before, with no input of its own.
+    let has_old_seeds = index > 0 && !step.spec.deterministic && step.has_submitted() && !step.has_redrawn();
+    let has_rest = is_alone && (can_go_back || has_old_seeds || !step.inputs.is_empty());
+    let has_tail = step.has_provisional_inputs();
     // One that died short of where it had been before was not following its inputs there, unless they were new.
     if retries_left == 0 || !(has_tail || has_rest) || (outputs < deaths.furthest && !step.has_redrawn()) {
         return false;

@@ -25,6 +25,8 @@ pub(crate) fn prepare_replay(cx: &mut Context, ledger: &Ledger, session: Session
     if step.spec.deterministic || (step.inputs.is_empty() && !is_resumed) {
         return;
     }
+    // One that has just forgotten its inputs is to follow its history in nothing, not even its actor's random numbers.
+    let has_history = has_history && !(is_resumed && step.has_redrawn() && step.inputs.is_empty());
     let parts = step.inputs.chunks(INPUT_BYTES_PER_REPLY).map(Bytes::copy_from_slice);
     let mut items = job.last_items(id.index, yielded);
     for inputs in parts.chain(step.inputs.is_empty().then(Bytes::new)) {
