@@ -18,6 +18,8 @@ Four kinds of retry were still given the fatal input, and with no limit on retri
 | A task with no last retry, which changed a file after its last call | It forgets the rest after ten | `test_a_task_with_endless_retries…` |
 
 Still open: a call of an async or threaded actor forgets only what it read after its last call, since other calls have seen the rest
-(`tests/bugs/retries/async_call_is_given_fatal_input.py`). And a savepoint whose history was too large to keep cannot be gone back from.
+(`tests/bugs/retries/async_call_is_given_fatal_input.py`). A step forgets all or nothing, so one whose logged call holds a time or a random value fails once it has forgotten
+(`retry_has_another_timestamp.py`). To take the new call for the old was tried: a task then paid one amount and returned another.
+And a savepoint whose history was too large to keep cannot be gone back from.
 
 **Cost.** Up to three more attempts for each retry.
