@@ -1,6 +1,6 @@
 # Bug R10: fixed.
-"""An actor's call draws a random number, waits for a task, and crashes on that one number. Each retry draws it again, so
-the call fails. It should draw another in the end."""
+"""An actor's call draws a random number, waits for a task, and crashes on that one number. Each retry draws it again,
+so the call fails. It should draw another in the end."""
 
 import random
 

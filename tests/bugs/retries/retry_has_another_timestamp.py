@@ -1,5 +1,5 @@
 # Bug R10: open.
-"""A task leaves a marker, logs the time to an actor, and crashes. To see its marker it must forget all that it has read,
+"""A task leaves a marker, logs the time to an actor, and crashes. To see its marker it must forget all that it read,
 the time too. Its call then differs from the logged one, so it fails with retries to spare."""
 
 from _tools import *
