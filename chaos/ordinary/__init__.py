@@ -1,1 +1,1 @@
-"""Thirty programs with nothing declared, each struck on a cluster of its own. See docs/audit.md."""
+"""Programs with nothing declared, each struck on a cluster of its own. See docs/audit.md."""

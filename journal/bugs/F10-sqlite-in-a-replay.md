@@ -10,7 +10,7 @@ is taken to have been committed if it comes out otherwise than it did, as an ins
 
 Emptying a temporary database for the replay was tried first. It served no database that others could see.
 
-**Tests.** `tests/recovery/test_databases.py`, and `sqlite_job_queue` in `chaos/ordinary`.
+**Tests.** `tests/recovery/test_databases.py`.
 
 **Cost.** Two saves for a commit, and one for a statement that commits by itself. Rows are fetched a megabyte ahead.
 

@@ -13,3 +13,6 @@
 **A hole in that fix.** With 20,000 files of 30 kB in place of those, and no snapshots, a healthy node was still declared dead. Once a step has put 16 MB on its tape, all
 that is over 512 bytes now goes to the store, and that run loses no node. It is too slow to keep, so its test is
 `test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many`.
+
+**Still open.** The history of a task that can have no savepoint moves as one letter, however many calls it has. No program shows harm from that: on one busy machine, a task
+had not made 600,000 calls after three minutes, which is as long as one of these may take.

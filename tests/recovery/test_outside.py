@@ -27,9 +27,9 @@ import pytest
 import requests
 
 import upwell
-from chaos.ordinary.service import serve
 from support import until
 
+from .service import serve
 from .test_inputs import Sink, append, interrupted, run_through_a_death
 
 
