@@ -1,6 +1,8 @@
 """Beyond a bound, a blocked task gives up its process, and runs again when what it waits for is ready."""
 
+import ctypes
 import fcntl
+import io
 import os
 import random
 import signal
@@ -67,7 +69,8 @@ def test_a_deep_chain_takes_few_processes_and_does_everything_once(start, tmp_pa
     check_chain(chain, counter, tmp_path / "notes")
 
 
-def test_a_chain_of_dormant_tasks_outlives_its_node(own_cluster, monkeypatch, tmp_path):
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGTERM], ids=["death", "drain"])
+def test_a_chain_of_dormant_tasks_outlives_its_node(own_cluster, monkeypatch, tmp_path, ending):
     monkeypatch.setenv("UPWELL_BLOCKED_TASKS", str(BOUND))
     own_cluster.up(3, 2)
     upwell.init(own_cluster.address)
@@ -79,9 +82,10 @@ def test_a_chain_of_dormant_tasks_outlives_its_node(own_cluster, monkeypatch, tm
 
     chain = descend.options(**on_node(victim["id"], soft=True)).remote(DEPTH, counter, tmp_path / "notes", at_bottom)
     until((tmp_path / "bottom").exists)
-    os.kill(victim["pid"], signal.SIGKILL)
+    os.kill(victim["pid"], ending)
     (tmp_path / "go").touch()
     check_chain(chain, counter, tmp_path / "notes")
+    until(lambda: not is_running(victim["pid"]))
 
 
 def test_more_tasks_than_processes_meet_at_a_barrier(start):
@@ -209,7 +213,21 @@ def talk(_folder):
         pass
 
 
+def write_natively(folder):
+    with io.FileIO(folder / "native", "a") as file:
+        file.write(b"line")
+
+
+def send_a_datagram(_folder):
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.sendto(b"count", ("127.0.0.1", 9))
+
+
 REASONS = {
+    "native call": (lambda folder: ctypes.CDLL(None).mkdir(bytes(folder / "made"), 0o700), {}),
+    "datagram": (send_a_datagram, {}),
+    "signal": (lambda _: os.kill(os.getppid(), signal.SIGWINCH), {}),
+    "bare output": (lambda _: os.write(1, b"once\n"), {}),
     "thread": (lambda _: threading.Thread(target=time.sleep, args=(PATIENCE_S,), daemon=True).start(), {}),
     "child": (lambda _: subprocess.Popen(["sleep", "10"]), {}),
     "lock": (hold_a_lock, {}),
@@ -218,6 +236,7 @@ REASONS = {
     "database": (lambda folder: sqlite3.connect(folder / "db").close(), {}),
     "alarm": (lambda _: signal.alarm(10 * PATIENCE_S), {}),
     "unrecorded": (lambda folder: attempt(folder / "tally"), {}),
+    "native write": (write_natively, {}),
     "no retries": (str, {"max_retries": 0}),
     "resource": (str, {"resources": {"lock": 1}}),
 }
@@ -234,6 +253,22 @@ def test_a_task_keeps_its_process_if_anyone_could_tell_that_it_had_gone(start, t
     assert [name for name, pid in pids.items() if not is_running(pid)] == []
     (tmp_path / "open").touch()
     assert set(upwell.get(refs, timeout=PATIENCE_S)) == {"through"}
+
+
+def test_a_machine_with_room_makes_no_task_dormant(monkeypatch, disconnected):
+    monkeypatch.delenv("UPWELL_BLOCKED_TASKS", raising=False)
+    if psutil.virtual_memory().percent > 50:
+        pytest.skip("this machine has no room")
+    upwell.init(num_cpus=2)
+
+    @upwell.remote
+    def count_ended(depth, above=()):
+        if not depth:
+            time.sleep(2)
+            return sum(not is_running(pid) for pid in above)
+        return upwell.get(count_ended.remote(depth - 1, (*above, os.getpid())))
+
+    assert upwell.get(count_ended.remote(280), timeout=4 * PATIENCE_S) == 0
 
 
 def test_a_chain_whose_re_runs_differ_still_ends(start):

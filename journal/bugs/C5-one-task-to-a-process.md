@@ -11,7 +11,7 @@ The number of processes is bounded by the order of work instead (`scheduler/src/
 held back while 64 tasks, and four for each core, are blocked at its depth or deeper. They may be waiting for that very task, so the limit
 rises for as long as one is held back, as the square root of the time.
 
-That left a chain of depth N with N processes, so one of 10,000, which had finished before, would exhaust its machine. Beyond 256 blocked tasks a node now
+That left a chain of depth N with N processes, so one of 10,000, which had finished before, would exhaust its machine. Beyond 256 blocked tasks a node that is short of room now
 makes them *dormant* (`node/src/shard/sessions/dormancy.rs`): it ends the process, keeps the read open, and runs the task again for nothing once the read can be answered.
 A timeout that passes meanwhile is written into the history, and a cancellation waits up to ten seconds for the task to get back into its `try`. The worker is asked first, and stays if it has anything that others might miss
 (`client/src/worker/footprint.rs`). The limit on starts also rises 32 times more slowly while the blocked tasks are being answered, or a crowd of long
@@ -25,7 +25,7 @@ So a task must have waited ten times as long as it had run. And giving a woken t
 The simulator flags any task that is sent to a busy worker, and the scheduler's own tests have a crowd and a barrier.
 
 **Cost.** A blocked task costs a process of about 5.5 MB, or else a second run, where it cost a thread. *Measured* once, on two cores of
-a machine at a load of 45: a chain of 3,000 took 25 s, and one of 10,000 took 126 s, 263 processes and 1.5 GB.
+a machine at a load of 45: a chain of 3,000 took 25 s, and one of 10,000 took 126 s, 263 processes and 1.5 GB. That was before W2, and is what `UPWELL_BLOCKED_TASKS=256` gives.
 Every declared child is now logged and
 scheduled like any task. The figures in `docs/` that rest on kept children were not measured again.
 
@@ -47,6 +47,7 @@ would exhaust the machine.
 
 **Still open.** Tasks that cannot be made dormant, which [the specification](../../docs/specification.md) lists, still take a process each, so some thousands of them
 in a chain exhaust a machine (`tests/bugs/calls/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. An image of each
-would do for some of them, and was not tried. A dormant task whose replay differs for a reason that nothing records, such as native code's entropy, makes its calls again,
-with a warning, as it would after a death. One that native code has changed the world for changes it again
-(`dormant_task_repeats_native_write.py`). The kernel counts what a process writes, but the recorded writes and the session's are among that.
+would do for some of them, and was not tried. What a dormant task may do twice is [W2](W2-dormant-task-repeats-effects.md).
+
+A brief task that is killed from outside each time, as for its memory, runs once more than `max_retries` allows, unless that is 0
+(`brief_task_killed_runs_once_more.py`). To announce each such task again would cure it, and would bring back the load on the nodes that is described above.

@@ -399,6 +399,10 @@ class Recorder:
         """The process is doing something that a re-run would do again, so its tasks are never made dormant."""
 
     @staticmethod
+    def note_write(size_bytes: int) -> None:
+        """A re-run would not repeat a write of this size that has just been made."""
+
+    @staticmethod
     def set_paused(is_paused: bool) -> bool:
         """Returns whether it was."""
 

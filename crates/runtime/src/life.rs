@@ -25,7 +25,7 @@ use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
 use crate::net::{Door, IoThreads, Parcel, Peers, Receivers, Senders, Source, Voucher};
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, heap::HeapTrimmer, signals};
-use crate::sessions::{Sessions, Template};
+use crate::sessions::{Sessions, Template, crowding};
 use crate::{Error, tokens};
 
 const EVENTS_PER_TURN: usize = 1_024;
@@ -501,7 +501,6 @@ fn writer(volumes: &mut Option<[VolumeWriter; 2]>, volume: Volume) -> &mut Volum
 
 /// The usual number is for every 32 cores.
 fn blocked_tasks(options: &crate::Options) -> usize {
-    let chosen = std::env::var("UPWELL_BLOCKED_TASKS").ok().and_then(|text| text.parse().ok());
     let cores = (options.resources.cpu / upwell_protocol::UNIT).max(1) as usize;
-    chosen.unwrap_or(Limits::default().blocked_tasks * cores.div_ceil(32))
+    crowding::chosen_bound().unwrap_or(Limits::default().blocked_tasks * cores.div_ceil(32))
 }

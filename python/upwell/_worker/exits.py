@@ -12,7 +12,7 @@ import posix
 import signal
 from typing import Any, NoReturn
 
-from upwell._native import Performer
+from upwell._native import Performer, Recorder
 
 _HARMLESS = {0, signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT}
 _STOPS = {signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
@@ -36,6 +36,8 @@ def install() -> None:
     def kill(pid: int, number: int, /) -> None:
         if pid == getpid() and _is_fatal(number := _to_oneself(number)):
             Performer.say_last_words()
+        elif number and pid != getpid():
+            Recorder.note_unrecorded()
         real_kill(pid, number)
 
     @functools.wraps(real_raise)
@@ -52,6 +54,8 @@ def install() -> None:
     def kill_group(group: int, number: int, /) -> None:
         if group in (0, os.getpgrp()) and _is_fatal(number):
             Performer.say_last_words()
+        elif number:
+            Recorder.note_unrecorded()
         real_kill_group(group, number)
 
     @functools.wraps(real_kill_thread)

@@ -1,8 +1,8 @@
-# Bug C5: open.
+# Bug W2: fixed.
 """Each task of a deep chain appends a line by native code, which nothing records, and waits for the next. No fault.
-Those that were made dormant append theirs again."""
+One that was made dormant would append its line again."""
 
-import ctypes
+import io
 
 from _tools import *
 
@@ -11,10 +11,8 @@ DEPTH = 30
 
 @ray.remote
 def descend(depth, path):
-    libc = ctypes.CDLL(None)
-    descriptor = libc.open(path.encode(), os.O_WRONLY | os.O_APPEND)
-    libc.write(descriptor, b"line\n", 5)
-    libc.close(descriptor)
+    with io.FileIO(path, "a") as file:
+        file.write(b"line\n")
     return ray.get(descend.remote(depth - 1, path)) if depth > 1 else time.sleep(3)
 
 

@@ -167,6 +167,7 @@ impl Tape {
 
     /// The step has read something that is not on the tape.
     fn leave_gap(&mut self) {
+        crate::worker::footprint::note_unrecorded();
         if !std::mem::replace(&mut self.has_gap, true) {
             self.record(GAP, |track| track.record_flag(true));
         }

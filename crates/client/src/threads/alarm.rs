@@ -62,7 +62,7 @@ impl Bell {
 
     pub fn ring(&self) {
         // This fails only if the counter is full, and then the bell is ringing already.
-        _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+        _ = rustix::io::write(&self.0, &1u64.to_ne_bytes()).map(crate::worker::footprint::note_write);
     }
 
     pub fn sleep(&self, interest: Option<&Interest>, timeout: Option<Duration>) -> Woken {

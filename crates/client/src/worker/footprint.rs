@@ -1,11 +1,12 @@
 //! Whether a worker could be ended, and its task run again later, with nobody the wiser.
 //!
 //! Others may be relying on a thread, a child process, a socket or a lock of the task's. So it must have none.
+//! Nor may it have written anything that a replay would write again, which the kernel's count shows.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use rustix::io::Errno;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
@@ -14,20 +15,30 @@ use rustix::process::{WaitId, WaitIdOptions, waitid};
 const OWN_THREADS: usize = 2;
 
 static HAS_ACTED_UNRECORDED: AtomicBool = AtomicBool::new(false);
+static KNOWN_WRITES_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// The process may have done something that a re-run would do again.
 pub fn note_unrecorded() {
     HAS_ACTED_UNRECORDED.store(true, Relaxed);
 }
 
-/// What a worker had open before it ran anything.
-pub struct Footprint(BTreeSet<(PathBuf, PathBuf)>);
+/// The process has written this much for the engine, or in a way that a re-run would leave out.
+pub fn note_write(size_bytes: usize) {
+    KNOWN_WRITES_BYTES.fetch_add(size_bytes as u64, Relaxed);
+}
+
+/// A worker as it was before it ran anything.
+pub struct Footprint {
+    open: BTreeSet<(PathBuf, PathBuf)>,
+    unknown_writes_bytes: u64,
+}
 
 impl Footprint {
     pub fn take() -> Option<Self> {
         let descriptors = fs::read_dir("/proc/self/fd").ok()?.flatten().map(|entry| entry.path());
         let open = descriptors.filter_map(|path| Some((fs::read_link(&path).ok()?, path)));
-        Some(Footprint(open.filter(|(target, _)| !target.starts_with("/proc")).collect()))
+        let open = open.filter(|(target, _)| !target.starts_with("/proc")).collect();
+        Some(Footprint { open, unknown_writes_bytes: unknown_writes_bytes()? })
     }
 
     pub fn is_unchanged(&self) -> bool {
@@ -35,8 +46,17 @@ impl Footprint {
             && fs::read_dir("/proc/self/task").is_ok_and(|threads| threads.count() <= OWN_THREADS)
             && !has_children()
             && !has_alarm()
-            && Footprint::take().is_some_and(|now| now.0.is_subset(&self.0))
+            && Footprint::take().is_some_and(|now| {
+                now.open.is_subset(&self.open) && now.unknown_writes_bytes == self.unknown_writes_bytes
+            })
     }
+}
+
+/// The kernel counts those of ended threads and children too. Only a change in this figure means anything.
+fn unknown_writes_bytes() -> Option<u64> {
+    let counters = fs::read_to_string("/proc/self/io").ok()?;
+    let all_bytes: u64 = counters.lines().find_map(|line| line.strip_prefix("wchar: "))?.parse().ok()?;
+    Some(all_bytes.wrapping_sub(KNOWN_WRITES_BYTES.load(Relaxed)))
 }
 
 fn has_children() -> bool {

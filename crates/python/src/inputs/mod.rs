@@ -107,6 +107,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn note_write(size_bytes: usize) {
+        client::Recorder::note_write(size_bytes)
+    }
+
+    #[staticmethod]
     fn set_paused(is_paused: bool) -> bool {
         client::Recorder::set_paused(is_paused)
     }

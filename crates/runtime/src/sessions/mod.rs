@@ -1,6 +1,7 @@
 //! The node's side of its drivers' and workers' connections.
 
 mod consoles;
+pub mod crowding;
 mod favours;
 mod holdings;
 mod outbox;
@@ -205,6 +206,9 @@ impl Sessions {
     }
 
     pub fn reply(&mut self, now: Time, id: SessionId, mut reply: Reply, blobs: &Blobs, inbox: &mut Inbox) {
+        if matches!(reply, Reply::OfferDormancy(_)) && !crowding::is_crowded(self.lines.iter().len()) {
+            return;
+        }
         let Some(line) = self.lines.get(id.0).filter(|line| line.state.role != Role::Leaving) else { return };
         let far_behind = line.connection.backlog_bytes() > NOTICE_BACKLOG_LIMIT_BYTES
             || line.state.outbox.len() > NOTICE_BACKLOG_LIMIT_ITEMS;

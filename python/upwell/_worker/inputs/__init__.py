@@ -23,12 +23,13 @@ from upwell._worker.inputs import (
     queues,
     responses,
     sockets,
+    unlogged,
 )
 
 
 def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
-    outside = files, native_files, databases, commands, pools, responses, http_clients, sockets
+    outside = files, native_files, databases, commands, pools, responses, http_clients, sockets, unlogged
     for source in clocks, entropy, branches, completions, queues, *outside, locations:
         source.install()
     numpy_clock.install()

@@ -270,7 +270,7 @@ class Handle:
         if not self._is_author:
             return self._write_once(data)
         if not self._leaves_out(self.tell(), data):
-            return write(self.descriptor, data)
+            return _write_logged(self.descriptor, data)
         lseek(self.descriptor, len(data), os.SEEK_CUR)
         return len(data)
 
@@ -309,13 +309,13 @@ class Handle:
             if self._flags & os.O_APPEND and not self.is_lost:
                 lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
         if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
-            count = write(self.descriptor, data[:count]) if self.is_lost else count
+            count = _write_logged(self.descriptor, data[:count]) if self.is_lost else count
             lseek(self.descriptor, 0 if self.is_lost else count, os.SEEK_CUR)
         else:
             assert request is not None
             self._go_live(may_create=True)
             if self.is_trace:
-                count = request.carry_out(lambda: write(self.descriptor, data), self._written)
+                count = request.carry_out(lambda: _write_logged(self.descriptor, data), self._written)
                 outside.save(waits=False)
             else:
                 is_done = request.was_begun and self._was_appended(data, request.intent)
@@ -326,7 +326,7 @@ class Handle:
         return count
 
     def _write_now(self, data: Any) -> int:
-        count = write(self.descriptor, data)
+        count = _write_logged(self.descriptor, data)
         disks.sync(self.descriptor)
         return count
 
@@ -519,10 +519,17 @@ def _read_at(descriptor: int, size_bytes: int, position: int) -> bytes:
     return data
 
 
+def _write_logged(descriptor: int, data: Any) -> int:
+    count = write(descriptor, data)
+    Recorder.note_write(count)
+    return count
+
+
 def _write_at(descriptor: int, data: bytes, position: int) -> None:
     done_bytes = 0
     while done_bytes < len(data):
         done_bytes += pwrite(descriptor, memoryview(data)[done_bytes:], position + done_bytes)
+    Recorder.note_write(done_bytes)
 
 
 def _sight(descriptor: int) -> _Sighting:

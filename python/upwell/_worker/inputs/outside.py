@@ -219,6 +219,7 @@ def touch(read_bytes: int = 0) -> None:
 def touch_unrecorded() -> None:
     global _is_unrecorded
     _is_unrecorded = True
+    Recorder.note_unrecorded()
     touch()
 
 
