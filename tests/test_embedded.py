@@ -209,6 +209,21 @@ def test_a_replay_prints_nothing_and_an_unpicklable_actor_is_reported():
     assert done.stderr.count("Unsaveable cannot be checkpointed") == 1
 
 
+def test_a_pool_is_checkpointed_unless_it_has_an_initialiser():
+    for initializer, warnings in (None, 0), ("int", 1):
+        done = run_script(f"""
+            import time
+            import upwell
+            from upwell.util.multiprocessing import Pool
+
+            upwell.init(num_cpus=1)
+            pool = Pool(1, {initializer})
+            for _ in range(150):
+                pool.apply(time.sleep, (0.02,))
+        """)
+        assert done.stderr.count("PoolActor cannot be checkpointed") == warnings
+
+
 def test_work_that_no_node_can_fit_says_so(capsys):
     upwell.init(num_cpus=1)
     _waiting = echo.options(num_cpus=64).remote(1)
