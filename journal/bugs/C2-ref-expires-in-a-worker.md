@@ -14,7 +14,10 @@ garbage now holds things too, a worker that falls idle with such holds collects 
 
 **Cost.** A task that has refs inside its arguments or results logs a hold and a release more. Not measured.
 
-Still open: a ref that a function has captured is held only for as long as that function is. If its task stores it in a module, or leaves a thread
-using it, and the function's maker then drops both, it expires. Pass it as an argument instead. `tests/bugs/calls/ref_kept_from_code_expires.py` shows it.
-Holding it, as Ray does for ever, would have each worker's cache of code keep captured values and actors alive. Not caching such code would
-empty its globals between tasks.
+**What came inside code expired too**, if a task left it in a module or with a thread, and the function's maker then dropped both.
+Holding it while the code is cached would keep captured values and actors alive, and not caching such code would empty its globals between tasks.
+So the worker counts the references to each object of the code's that leads to a ref. If the code cannot account for them all as a task ends,
+the lease holds those refs until it can. `tests/bugs/calls/ref_kept_from_code_expires.py` shows it.
+
+That costs such a task a count of those objects, and a walk through the code's objects when the count has changed. The worker looks again only
+after a task, so an idle one keeps what a thread has since finished with. Ray keeps it for ever.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import gc
 import signal
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -10,20 +11,29 @@ from upwell._code import Parcel
 from upwell._errors import exception_of, is_error
 from upwell._native import Performer, digest
 from upwell._process import Attachment, process
-from upwell._serialization import forwarded
+from upwell._serialization import Pickler, forwarded
+from upwell._worker.captures import Captures
 from upwell._worker.surroundings import Outdated, Surroundings
 
 if TYPE_CHECKING:
-    from upwell._native import Incoming, Run, Session
+    from upwell._native import Incoming, ObjectRef, Run, Session
 
 _CACHE_LIMIT = 256
 
 
 class Loaded(NamedTuple):
-    target: Any
-    definitions: list[Any]
+    code: tuple[Any, list[Any]]
     attachment: Attachment
     path: list[str]
+    captures: Captures | None
+
+    @property
+    def target(self) -> Any:
+        return self.code[0]
+
+    @property
+    def definitions(self) -> list[Any]:
+        return self.code[1]
 
 
 class Library:
@@ -33,6 +43,9 @@ class Library:
         # Every process that submits a function puts its own copy.
         self._by_content: dict[bytes, Loaded] = {}
         self._surroundings = surroundings
+        self.holds: dict[Captures, ObjectRef[Any]] = {}
+        """A value on the lease for each code whose refs are in use outside it."""
+        self._is_sweep_due = False
 
     def for_run(self, run: Run) -> Loaded:
         loaded = self._by_id.get(run.code_id)
@@ -52,11 +65,28 @@ class Library:
             parcel = Parcel.of(payload)
             attachment = Attachment(self._session, parcel.program)
             self._enter(attachment, parcel.path)
-            loaded = Loaded(*parcel.unpack(), attachment, parcel.path)
+            code = parcel.unpack()
+            captures = Captures(code) if isinstance(payload, tuple) and payload[3] else None
+            loaded = Loaded(code, attachment, parcel.path, captures)
             _remember(self._by_content, content, loaded)
         else:
             self._enter(loaded.attachment, loaded.path)
         return loaded
+
+    def hold_leaked(self, captures: Captures) -> None:
+        """Call before a task of that code finishes, since nothing else may hold its refs afterwards."""
+        if captures not in self.holds and captures.are_leaked():
+            self.holds[captures] = self._session.put_code(Pickler().payload(captures.refs()))
+            self._is_sweep_due = True
+
+    def release_unleaked(self) -> None:
+        """Call between tasks. What seemed to be a leak may have been a task's result, or its garbage."""
+        is_sweep_due, self._is_sweep_due = self._is_sweep_due, False
+        for generation in (1, 2, None):
+            self.holds = {captures: hold for captures, hold in self.holds.items() if captures.are_leaked()}
+            if not (self.holds and is_sweep_due and generation):
+                return
+            gc.collect(generation)
 
     def _enter(self, attachment: Attachment, path: list[str]) -> None:
         try:

@@ -87,6 +87,8 @@ class Worker:
             if type(order) is Run:
                 if actor is None:
                     self._run(order)
+                    if self._library.holds:
+                        self._library.release_unleaked()
                 else:
                     if actor.uses_gpu:
                         gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
@@ -148,7 +150,7 @@ class Worker:
     def _run(self, run: Run) -> None:
         label, returns, args, needed = run.open()
         thread.run, thread.label = run, label
-        kind, digest_of, checkpoint = run.kind, None, None
+        kind, digest_of, checkpoint, captures = run.kind, None, None, None
         if run.gpus:
             gpus.use(run.gpus)
         results: list[Outgoing | Failure]
@@ -165,7 +167,7 @@ class Worker:
                 if kind == "task":
                     loaded = self._library.for_run(run)
                     function = thread.function = loaded.target
-                    thread.attachment = loaded.attachment
+                    thread.attachment, captures = loaded.attachment, loaded.captures
                     self._output.driver = run.driver
                 else:
                     assert process.actor is not None
@@ -229,6 +231,9 @@ class Worker:
             if self.snapshots.is_in_use:
                 self.snapshots.end_task(run)
             told.clear()
+            if captures is not None:
+                function = thread.function = None
+                self._library.hold_leaked(captures)
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None

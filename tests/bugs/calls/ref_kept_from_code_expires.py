@@ -1,6 +1,7 @@
-# Bug C2: open.
+# Bug C2: fixed.
 """A function captures a ref, and its task leaves a thread that reads it later. The driver drops both. No fault. The
-thread gets ObjectExpiredError. It should get the value."""
+thread gets ObjectExpiredError. It should get the value. So should a later task, if the ref was left in a module or
+moved there. An actor that a function has captured should still end once nothing uses it."""
 
 from _tools import *
 
@@ -22,13 +23,46 @@ def launch():
     return CONTROL and ref
 
 
+@ray.remote(num_cpus=0, resources={"card": 1})
+class Model:
+    def predict(self):
+        return 1
+
+
+def leave_in_module():
+    kept, moved = ray.put(6), [ray.put(7)]
+    get(ray.remote(lambda: setattr(json, "kept", kept)).remote())
+    get(ray.remote(lambda: setattr(json, "moved", moved.pop())).remote())
+    return CONTROL and (kept, moved)
+
+
+def use_and_drop(ending):
+    model, cache = Model.remote(), []
+
+    def task():
+        cache.append(lambda: model)
+        ray.get(model.predict.remote())
+        if ending == "garbage":
+            cycle = [model]
+            cycle.append(cycle)
+        return model if ending == "returns" else 1 / (ending != "raises")
+
+    answer(ray.remote(task).remote())
+
+
 def main():
-    ray.init(num_cpus=2)
-    _kept = launch()
+    ray.init(num_cpus=1, resources={"card": 1})
+    for ending in "plain", "garbage", "returns", "raises":
+        use_and_drop(ending)
+        gc.collect()
+        if differs(answer(Model.remote().predict.remote()), 1):
+            return True
+    _kept = launch(), leave_in_module()
     gc.collect()
     time.sleep(3)
     GO.touch()
-    return differs(until(lambda: SEEN.exists() and SEEN.read_text()), "5")
+    later = answer(ray.remote(lambda: ray.get([json.kept, json.moved])).remote())
+    return differs((until(lambda: SEEN.exists() and SEEN.read_text()), later), ("5", [6, 7]))
 
 
 run(main)
