@@ -13,7 +13,7 @@ from types import FrameType
 from typing import Any
 
 from upwell._worker.inputs import connections, outside
-from upwell._worker.inputs.statements import Outcome, Session, Statement
+from upwell._worker.inputs.statements import OWN_QUERY, Outcome, Session, Statement
 
 _ROWS_AT_A_TIME = 10_000
 
@@ -192,6 +192,13 @@ class Connection(connections.Connection):
         if level is None:
             self._end(_frame_of(outside.asker()), "commit")
         _sqlite3.Connection.isolation_level.__set__(self, level)  # type: ignore[union-attr]
+
+    def set_trace_callback(self, trace_callback: Any) -> None:
+        def trace(text: str) -> None:
+            if text != OWN_QUERY:
+                trace_callback(text)
+
+        super().set_trace_callback(None if trace_callback is None else trace)
 
     def go_live(self) -> None:
         self._session.go_live(self)

@@ -20,6 +20,8 @@ from upwell._recording import site_of, unrecorded
 from upwell._worker.inputs import disks, native_reads, outside, sites
 from upwell._worker.inputs.outside import Request
 
+OWN_QUERY = "select changes() as _upwell"
+"""The user's trace leaves it out."""
 _BATCH_BYTES, _VALUE_BYTES = 1 << 20, 8
 _READS = "select", "values", "with", "explain", "pragma", "begin", "savepoint", "rollback", "attach", "detach", ""
 _COMMITS = "commit", "end", "release"
@@ -248,7 +250,7 @@ class Session:
 def _last_changes(connection: Any, outcome: Outcome) -> int:
     with contextlib.suppress(_sqlite3.Error):
         if outcome.lastrowid is not None:
-            return int(_sqlite3.Cursor(connection).execute("select changes()").fetchone()[0])
+            return int(_sqlite3.Cursor(connection).execute(OWN_QUERY).fetchone()[0])
     return 0
 
 
