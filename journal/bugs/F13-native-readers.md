@@ -8,7 +8,7 @@ version by MuJoCo in every round. And the replay of a `joblib.Memory` found hits
 **Fix.** The common writers are requests, as `torch.save` is. The common readers have the file recorded first, and a replay gives them a copy if it has changed
 (`_worker/inputs/native_files.py`). Only `inspect` and `linecache` now read source unrecorded.
 
-**Tests.** `test_mujoco_is_given_the_model_that_it_read`, `test_a_cache_of_joblib_misses_as_it_did`.
+**Tests.** `test_mujoco_is_given_the_model_that_it_read`, `test_a_package_is_given_the_source_file_that_it_kept_as_data`.
 
 **Cost.** Such a file is read twice, and kept if it has up to 32 MB.
 

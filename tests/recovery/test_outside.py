@@ -535,16 +535,14 @@ def test_mujoco_is_given_the_model_that_it_read(testbed, folder):
     assert once(testbed, work, lambda: (folder / "robot.xml").write_text("<mujoco/>")) == 2
 
 
-def test_a_cache_of_joblib_misses_as_it_did(testbed, folder):
-    def program(sink):
-        import joblib
+def test_a_package_is_given_the_source_file_that_it_kept_as_data(testbed, folder):
+    def work():
+        scope = {"path": folder / "func_code.py"}
+        exec(compile("text = open(path).read()", "/lib/site-packages/cache.py", "exec"), scope)
+        return scope["text"]
 
-        return joblib.Memory(folder, verbose=0).cache(lambda: upwell.get(sink.add.remote("missed")))()
-
-    def is_cached():
-        return any(folder.rglob("output.pkl"))
-
-    assert run_through_a_death(testbed, 1, program, meanwhile=lambda: until(is_cached)) == (1, ["missed"])
+    (folder / "func_code.py").write_text("old")
+    assert once(testbed, work, lambda: (folder / "func_code.py").write_text("new")) == "old"
 
 
 def test_an_async_actor_posts_by_httpx_once(testbed):
