@@ -231,6 +231,7 @@ AHEAD_BUGS = {
     ),
 }
 FLAGS = {name: ["--memory"] for name in MEMORY_BUGS} | {name: ["--run-ahead"] for name in AHEAD_BUGS}
+FLAGS["take-the-first-disk-to-return"] = ["--outage"]  # It needs an old disk to come back first.
 BUGS |= MEMORY_BUGS | AHEAD_BUGS
 
 
