@@ -28,7 +28,7 @@ BUGS = {
     "guess-in-silence": ("node/src/shard/execution/divergence.rs", "= (&alike, question", "= (&None::<()>, question"),
     "repeat-a-call-that-has-other-values": (
         "node/src/shard/execution/matcher.rs",
-        "index.same_site(branch, site).filter(|_| !is_noisy).or(oldest)?",
+        "index.same_site(branch, site).filter(|_| !is_ignored).or(oldest)?",
         "oldest.filter(|_| false)?",
     ),
     "run-an-unsaved-call-with-no-history": (
