@@ -14,4 +14,4 @@ An async actor's replay must wake its loop just as the first run did. So there h
 **Still open.** What is sent on a bare socket is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. The connection has died, and its bytes do not say which of them set
 the session up, and must be sent again, and which gave orders, and must not. A conversation that had ended could be given from the log, but not one that is encrypted, since
 native code draws its keys. And that cannot be known before some of the old answers have been used.
-An async actor's requests by aiohttp are not recorded either, since a session cannot leave its loop.
+An async actor's requests by aiohttp are not recorded either, since a session cannot leave its loop: `async_actor_posts_by_aiohttp_twice.py`.
