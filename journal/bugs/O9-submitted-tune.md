@@ -11,14 +11,18 @@ A replay that reaches any other run of Tune or Train submits the script anew, an
 and `stop` follow on. After three crashes in a row, each within a minute, the job ends with the old error. A lost machine is no crash.
 At first that was done for `Tuner.fit` too, so the calls before it were made twice.
 
+The run's callbacks may write to a file that the script has open. A first try at replaying such a script overwrote that, since its place
+in the file took no account of it. A replay now cuts the file back to where the run began, and writes the rest anew. If an earlier attempt
+closed the file, it is left alone.
+
 Tests: the `submitted_tune_*.py` in `tests/bugs/commands`, and two in `tests/ray_libraries/test_other_libraries.py`.
 
-Cost: a search that had ended is loaded again by each replay, and its callbacks do not hear of its trials again. `tune.run`, and a run
-of Train that has no name, start from the beginning.
+Cost: a search that had ended is loaded again by each replay, and its callbacks do not hear of its trials again. So a file that is
+cut back lacks what they wrote of those. `tune.run`, and a run of Train that has no name, start from the beginning.
 
 ## Still open
 
 A script that is started afresh does again what it did before its run, calls included. That is so for `tune.run` and Train, and for a
-script that has threads of its own, or a file open for writing other than to append, when it calls `Tuner.fit`:
-`tests/bugs/commands/submitted_tune_script_with_open_file_repeats_calls.py`. Replaying such a script was tried. What a callback
-had written to its file was then overwritten, since the replay's place in the file took no account of it.
+script that has threads of its own, or a file that cannot be cut back, when it calls `Tuner.fit`:
+`tests/bugs/commands/submitted_tune_script_with_thread_repeats_calls.py`. That is a file which is being changed in place, or whose
+descriptor has been given out. The threads' turns are recorded among the run's own waits, which a replay does not repeat.

@@ -100,20 +100,22 @@ class Script:
     def outside_history(self) -> Iterator[None]:
         """For a run of Tune, which has its own recovery. A replay does it live, and then goes on replaying.
 
-        It has no effect if the script has threads of its own, or a file that it is writing from the start. Their turns,
-        and its place in that file, would depend on what the run did.
+        It has no effect if the script has threads of its own, or is changing a file in a way that it cannot take back.
+        Their turns, and its place in that file, would depend on what the run did.
         """
         # `upwell submit` has no use for a worker's modules.
         from upwell._worker.checkpoints.contents import NO_STEP
-        from upwell._worker.inputs.handles import has_placed_writer
+        from upwell._worker.inputs.handles import placed_writers
 
         assert process.actor is not None
         run, performer, past = thread.run, Performer(self._session), recall(_OUTSIDE)
-        if run is None or not (
-            past[0] if past else record(_OUTSIDE, not (process.actor.background or has_placed_writer()))
-        ):
+        writers = placed_writers()
+        is_possible = not process.actor.background and all(each.can_rewind() for each in writers)
+        if run is None or not (past[0] if past else record(_OUTSIDE, is_possible)):
             yield
             return
+        for writer in writers if past else ():
+            writer.rewind()  # The run's callbacks may write to it.
         upwell.put(None)  # That goes to the log with it, as do the inputs that have led here.
         thread.run = None  # So no savepoint is taken meanwhile.
         performer.act_for(NO_STEP)

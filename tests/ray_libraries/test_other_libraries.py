@@ -121,7 +121,7 @@ def test_a_trial_that_asks_for_more_than_it_reserved_is_told_so(tmp_path):
     run(source, tmp_path)
 
 
-@pytest.mark.parametrize("mode", ["a", "w"], ids=["replayed", "started afresh"])
+@pytest.mark.parametrize("mode", ["w", "r+"], ids=["replayed", "started afresh"])
 def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_cluster, tmp_path, mode):
     source = f"""
         import os
@@ -136,6 +136,7 @@ def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_
         settings = tune.RunConfig(storage_path={str(tmp_path)!r}, callbacks=[Crash()])
         tune.Tuner(lambda config: {{"score": 1}}, run_config=settings).fit()
     """
+    (tmp_path / "log").touch()
     (tmp_path / "search.py").write_text(textwrap.dedent(source))
     with mock.patch.dict(os.environ, variables(VERSION) | {"RAY_TMPDIR": str(tmp_path)}):
         own_cluster.up(1, 2)

@@ -66,9 +66,9 @@ def find(descriptor: Any) -> Handle | None:
     return None
 
 
-def has_placed_writer() -> bool:
-    """Whether a file is open for writing, and not just for appending."""
-    return any(it._is_writable and not it._flags & os.O_APPEND for it in map(find, list(by_descriptor)) if it)
+def placed_writers() -> list[Handle]:
+    """The files that are open for writing, and not just for appending."""
+    return [it for it in map(find, list(by_descriptor)) if it and it._is_writable and not it._flags & os.O_APPEND]
 
 
 def placeholder(size_bytes: int = 0) -> int:
@@ -107,7 +107,7 @@ class Handle:
         """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
         self._total_bytes = self._logged_bytes = 0
         self._is_changed = self._is_author
-        self._is_exposed = self._has_looked = self._has_told = False
+        self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
         self._ending: tuple[bool] | None = None
         """If the log says that it was closed, whether a map outlived it."""
         self._step = _current_step()
@@ -264,7 +264,7 @@ class Handle:
         with memoryview(data) as view:
             data = view.tobytes() if not view.c_contiguous or not view.nbytes else view.cast("B")
         self._is_changed = True
-        if not Recorder.is_recording():
+        if not Recorder.is_recording() and not self._is_complete:
             self._go_live(may_create=True)
             return write(self.descriptor, data)
         if not self._is_author:
@@ -281,6 +281,20 @@ class Handle:
             return self.write(data)
         finally:
             lseek(self.descriptor, position, os.SEEK_SET)
+
+    def can_rewind(self) -> bool:
+        """Whether the file holds just what has been written through this, and ends here."""
+        is_all_seen = self._is_author and not self._is_exposed
+        return is_all_seen and (not self._is_real or self.tell() == fstat(self.descriptor).st_size)
+
+    def rewind(self) -> None:
+        """For a replay that will not write what an earlier attempt wrote next. The rest of the file is written anew,
+        unless that attempt closed it."""
+        if self._is_over():
+            self._is_complete = True
+        else:
+            self._unsure.append((self.tell(), None))
+            self._is_new = True
 
     def _leaves_out(self, position: int, data: Any) -> bool:
         """For an author. If it does not, all is ready for the change."""
