@@ -101,7 +101,7 @@ def test_a_job_outlives_the_node_that_it_was_submitted_at_and_the_one_that_it_ra
 
 
 PRELUDE = """
-    import atexit, ctypes, gzip, io, multiprocessing, os, subprocess, sys, threading, time, upwell
+    import atexit, ctypes, gzip, io, multiprocessing, os, signal, subprocess, sys, threading, time, upwell
     square = upwell.remote(lambda number: number * number)
 """
 ENDINGS = {
@@ -145,6 +145,23 @@ ENDINGS = {
         threading.Thread(target=poll, daemon=True).start()
         threading.Thread(target=conclude).start()
     """,
+    "KeyboardInterrupt": "atexit.register(print, 'tidied')\nraise KeyboardInterrupt",
+    "own SIGTERM": "print('once', flush=True)\nos.kill(os.getpid(), signal.SIGTERM)\ntime.sleep(600)",
+    "own SIGTERM, passed on": """
+        def pass_on(number, _frame):
+            print("tidied", flush=True)
+            signal.signal(number, signal.SIG_DFL)
+            signal.raise_signal(number)
+
+        signal.signal(signal.SIGTERM, pass_on)
+        os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(600)
+    """,
+    "closerange": """
+        reading, _ = os.pipe()
+        os.closerange(3, 1024)
+        print(os.path.exists(f"/proc/self/fd/{reading}"))
+    """,
     "shutdown": "upwell.init()\nupwell.shutdown()\nprint(upwell.is_initialized())",
 }
 
@@ -154,8 +171,38 @@ def test_a_job_ends_as_it_would_under_python(shared_cluster, tmp_path, ending):
     script = write(tmp_path / "job.py", textwrap.dedent(PRELUDE) + textwrap.dedent(ENDINGS[ending]))
     plain = run_upwell("run", "--address", shared_cluster.address, script)
     job = run_upwell("submit", "--wait", "--address", shared_cluster.address, script)
-    assert (job.returncode, job.stdout) == (plain.returncode, plain.stdout), job.stderr
+    status = plain.returncode if plain.returncode >= 0 else 128 - plain.returncode  # As a shell has it.
+    assert (job.returncode, job.stdout) == (status, plain.stdout), job.stderr
     assert "FATAL" not in job.stderr and "panicked" not in job.stderr
+
+
+def test_a_job_that_passes_on_a_sigterm_from_outside_is_recovered(shared_cluster, tmp_path):
+    source = f"""
+        import ctypes, signal, time
+
+        def pass_on(number, _frame):
+            signal.signal(number, signal.SIG_DFL)
+            signal.raise_signal(number)
+
+        signal.signal(signal.SIGTERM, pass_on)
+        libc = ctypes.CDLL(None)
+        if libc.mkdir({bytes(tmp_path / "ran")!r}, 0o700) == 0:
+            libc.kill(libc.getpid(), signal.SIGTERM)
+            time.sleep(600)
+        print("done")
+    """
+    assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == "done\n"
+
+
+def test_a_job_that_closes_all_descriptors_keeps_its_cluster(shared_cluster, tmp_path):
+    source = """
+        import os, upwell
+        double = upwell.remote(lambda data: data * 2)
+        for _ in range(3):
+            print(len(upwell.get(double.remote(upwell.put(bytes(1 << 20))))))
+            os.closerange(3, 1 << 16)
+    """
+    assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == f"{2 << 20}\n" * 3
 
 
 def test_files_that_a_job_and_its_modules_leave_open_are_closed(shared_cluster, tmp_path):

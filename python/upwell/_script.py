@@ -11,6 +11,7 @@ import gc
 import linecache
 import os
 import posix
+import signal
 import sys
 import threading
 import time
@@ -34,6 +35,7 @@ if TYPE_CHECKING:
 
 _SIGNALLED = 128
 """Plus the signal's number, as a shell has it."""
+_REQUESTS_TO_END = signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT
 _BRIEF_LIFE_S = 60
 _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
@@ -80,7 +82,20 @@ class Script:
         # With this beside its result, a script that has ended is never replayed.
         self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
         self._ending = threading.Lock()
+        self._handled_signals: set[int] = set()
+        self._own_signals: set[int] = set()
+        _note_handlers(self._handled_signals)
         _stand_in_for_exits()
+        process.snapshot_hooks.append(_EngineDescriptors())
+
+    def note_own_signal(self, number: int) -> None:
+        """A script that passes on a signal from outside has not chosen to end. Its machine may be going down."""
+        if number not in _REQUESTS_TO_END:
+            return
+        if signal.getsignal(number) != signal.SIG_DFL:
+            self._own_signals.add(number)
+        elif number in self._own_signals or number not in self._handled_signals:
+            self.end(_SIGNALLED + number, is_orderly=False)
 
     def end_in_order(self, status: int) -> NoReturn:
         if not process.is_script:  # The script has forked, and this is the child.
@@ -155,6 +170,51 @@ class Script:
         self._output.end(status % 256, is_orderly, successor)
 
 
+class _EngineDescriptors:
+    """Those that the script did not open, which `os.closerange` passes over."""
+
+    def __init__(self) -> None:
+        self._scripts = {0, 1, 2}
+        self.after_snapshot(is_restored=False)
+        real_close_range = os.closerange
+
+        @functools.wraps(real_close_range)
+        def close_range(low: int, high: int, /) -> None:
+            for kept in sorted(self._engines) if process.is_script else ():
+                if low <= kept < high:
+                    real_close_range(low, kept)
+                    low = kept + 1
+            real_close_range(low, high)
+
+        for module in os, posix:
+            vars(module).update(closerange=close_range)
+
+    def before_snapshot(self) -> list[int]:
+        self._scripts = _open_descriptors() - self._engines
+        return []
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        self._engines = _open_descriptors() - self._scripts
+
+
+@unrecorded()
+def _open_descriptors() -> set[int]:
+    # One of those that are listed was the listing's own.
+    return {int(name) for name in os.listdir("/proc/self/fd") if os.path.lexists(f"/proc/self/fd/{name}")}
+
+
+def _note_handlers(numbers: set[int]) -> None:
+    set_for_real = signal.signal
+
+    @functools.wraps(set_for_real)
+    def set_handler(signalnum: int, handler: Any) -> Any:
+        if callable(handler):
+            numbers.add(signalnum)
+        return set_for_real(signalnum, handler)
+
+    vars(signal).update(signal=set_handler)
+
+
 @unrecorded()
 def _now_and_here() -> tuple[float, str]:
     return time.time(), upwell.get_runtime_context().get_node_id()
@@ -202,7 +262,7 @@ def _execute(path: str, source: str, argv: list[str], namespace: dict[str, Any])
             raise
         except BaseException as error:
             _report(error)
-            return 1
+            return _SIGNALLED + signal.SIGINT if type(error) is KeyboardInterrupt else 1
     except SystemExit as request:
         if request.code is None or isinstance(request.code, int):
             return request.code or 0

@@ -13,6 +13,7 @@ import signal
 from typing import Any, NoReturn
 
 from upwell._native import Performer, Recorder
+from upwell._process import process
 
 _HARMLESS = {0, signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT}
 _STOPS = {signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
@@ -34,16 +35,15 @@ def install() -> None:
 
     @functools.wraps(real_kill)
     def kill(pid: int, number: int, /) -> None:
-        if pid == getpid() and _is_fatal(number := _to_oneself(number)):
-            Performer.say_last_words()
-        elif number and pid != getpid():
+        if pid == getpid():
+            _prepare_for(number := _to_oneself(number))
+        elif number:
             Recorder.note_unrecorded()
         real_kill(pid, number)
 
     @functools.wraps(real_raise)
     def raise_signal(number: int, /) -> None:
-        if _is_fatal(number := _to_oneself(number)):
-            Performer.say_last_words()
+        _prepare_for(number := _to_oneself(number))
         real_raise(number)
 
     @functools.wraps(real_interrupt)
@@ -60,8 +60,7 @@ def install() -> None:
 
     @functools.wraps(real_kill_thread)
     def kill_thread(thread: int, number: int, /) -> None:
-        if _is_fatal(number):
-            Performer.say_last_words()
+        _prepare_for(number)
         real_kill_thread(thread, number)
 
     # A function is pickled by the name of the module that defines it.
@@ -74,6 +73,14 @@ def install() -> None:
 
 def _to_oneself(number: int) -> Any:
     return _OWN_INTERRUPT if number == signal.SIGINT and signal.getsignal(number) == signal.SIG_DFL else number
+
+
+def _prepare_for(number: int) -> None:
+    """This process is about to send itself that signal."""
+    if process.script:
+        process.script.note_own_signal(number)
+    if _is_fatal(number):
+        Performer.say_last_words()
 
 
 def _is_fatal(number: int) -> bool:
