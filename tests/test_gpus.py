@@ -1,5 +1,6 @@
 """GPUs are logical, so these need none."""
 
+import importlib
 import os
 
 import pytest
@@ -91,6 +92,32 @@ def test_nor_is_any_call_of_one_that_has_opened_a_gpu_without_reserving_it():
     before = get(sums.read.remote())
     upwell.kill(sums, no_restart=False)
     assert get(sums.read.remote()) == before
+
+
+def test_a_restored_actor_computes_on_the_device_that_it_had_chosen(tmp_path):
+    (tmp_path / "two_devices.py").write_text(
+        "import torch\n"
+        "vars(torch.cuda).update(\n"
+        "    is_initialized=lambda: True, init=lambda: None, device_count=lambda: 2, manual_seed_all=lambda _: None,\n"
+        "    get_rng_state_all=lambda: [b'', b''], set_rng_state_all=lambda _: None,\n"
+        "    set_device=lambda it: setattr(torch.cuda, 'current_device', lambda: it), current_device=lambda: 0,\n"
+        ")\n"
+    )
+
+    @remote(num_gpus=2)
+    class Learner:
+        def __init__(self):
+            self.library = importlib.import_module("two_devices")
+            self.library.torch.cuda.set_device(1)
+
+        def device(self):
+            return self.library.torch.cuda.current_device()
+
+    upwell.init(num_cpus=2, num_gpus=2, runtime_env={"env_vars": {"PYTHONPATH": str(tmp_path)}})
+    learner = Learner.remote()
+    assert get(learner.device.remote()) == 1
+    upwell.kill(learner, no_restart=False)
+    assert get(learner.device.remote()) == 1
 
 
 @pytest.mark.parametrize("is_saveable", [True, False], ids=["checkpoint", "replay"])

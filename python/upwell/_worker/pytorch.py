@@ -10,7 +10,7 @@ def save() -> Any:
     """All but the generator of the CPU, which is a stream like those of `random` and NumPy."""
     if not (torch := sys.modules.get("torch")):
         return None
-    gpus = torch.cuda.get_rng_state_all() if torch.cuda.is_initialized() else []
+    gpus = (torch.cuda.get_rng_state_all(), torch.cuda.current_device()) if torch.cuda.is_initialized() else None
     return gpus, torch.get_default_dtype(), torch.is_grad_enabled(), torch.get_num_threads()
 
 
@@ -20,7 +20,10 @@ def restore(saved: Any) -> None:
     torch, (gpus, dtype, is_grad_enabled, threads) = sys.modules["torch"], saved
     if gpus:
         torch.cuda.init()  # Otherwise a seed that is waiting for that would replace these.
-        torch.cuda.set_rng_state_all(gpus[: torch.cuda.device_count()])
+        (states, current), count = gpus, torch.cuda.device_count()
+        torch.cuda.set_rng_state_all(states[:count])
+        if 0 < current < count:  # Choosing one takes some of its memory, and the first is chosen anyway.
+            torch.cuda.set_device(current)
     torch.set_default_dtype(dtype)
     torch.set_grad_enabled(is_grad_enabled)
     torch.set_num_threads(threads)
