@@ -11,4 +11,5 @@ One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`
 ## Still open
 
 `_exit()` in C code is taken for a crash: `tests/bugs/commands/submit_reruns_script_that_exits_in_c.py`. No handler runs, and the
-session and the output end with the process. Its node learns the status, but could not save the output.
+session and the output end with the process. Its node learns the status, but could not save the output. A filter that traps the system
+call would pass to every program that the script starts, and could not be taken off.

@@ -9,8 +9,12 @@ Test: `tests/bugs/commands/submit_drops_output_of_a_crash.py`.
 
 Cost: a process whose memory is damaged may take five seconds more to die.
 
+A script that was stopped had no result, and so no output for a later `upwell wait`. `upwell stop` now signals it first, by a task on its
+node, and it ends with the status 1: `wait_lacks_output_of_stopped_job.py`. Ending it when its call is cancelled was tried, but the result of a
+cancelled call is always an error.
+
 ## Still open
 
-Output is saved with the script's result, and one that is stopped, or keeps crashing, has none. So a later `upwell wait` shows only the
-error: `tests/bugs/commands/wait_lacks_output_of_stopped_job.py`. `upwell logs` has the latest lines. A script that is killed also loses its
-last half second. Both need the node to keep the output, in place of the worker.
+Output is saved with the script's result. One that keeps crashing has none, nor has one that stays in native code for five seconds when it
+is stopped. A later `upwell wait` then shows only the error: `tests/bugs/commands/wait_lacks_output_of_crashed_job.py`. `upwell logs` has the
+latest lines. A script that is killed also loses its last half second. Both need the node to keep the output, in place of the worker.

@@ -14,9 +14,12 @@ Tests: `stop_leaves_work_running.py`, `stop_misses_long_queue.py` and `stop_igno
 Protocol: `Query::driver`. An actor's subprocesses now end with it, unless they have a group of their own. A round ends at most
 2,000 tasks in each shard, and after 300 rounds the command says that work may be left.
 
+A subprocess whose parent has gone, as after `sh -c 'server &'`, is no longer a descendant. The script's environment now has
+`UPWELL_JOB`, and `stop` sends a task to the script's node, which kills the orphans that have it: `stop_leaves_orphan_running.py`. A process
+group for each script was begun and dropped, since the one group of all workers is what lets a node end their leftovers when it exits.
+
 ## Still open
 
-A subprocess whose parent has gone, as after `sh -c 'server &'`, is no longer a descendant, and runs until its node ends:
-`tests/bugs/commands/stop_leaves_orphan_running.py`. A process group for each script would find it. That was begun and dropped, since
-the one group of all workers is what lets a node end their leftovers when it exits, or when its template dies. Adopting orphans would
-leave zombies in the script's process, which then could have no snapshot. It needs a cgroup for each worker.
+The orphans of a task or an actor, of a script that has ended or moved, and those that were given another environment, run until their node
+ends: `tests/bugs/commands/stop_leaves_orphan_of_a_task.py`. A task's worker has no variable for the job, since a detached actor
+has the same one. Adopting orphans would leave zombies in the worker, which then could have no snapshot. It needs a cgroup for each worker.

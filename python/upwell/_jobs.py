@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import os
 import signal
 import sys
@@ -15,6 +17,7 @@ from upwell._printing import Printer, listeners
 from upwell._process import attached
 from upwell._script_output import OUTPUT_TOPIC, Ending, Follower
 from upwell.exceptions import RayError, SessionLost
+from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 _WARNINGS_PERIOD_S = 1.0
 _STOP_PATIENCE_S = 5.0
@@ -61,10 +64,18 @@ def _show_warnings(driver: str, shown: int) -> int:
 
 
 def stop(lines: list[str]) -> int:
-    """Each line has the kind and the ID of something to end."""
+    """Each line has the kind and the ID of something to end. A script is asked first, so that it saves its output."""
     session, endings = attached().session, []
     work = [(kind, upwell.ObjectRef._from_any_hex(text)) for kind, text in map(str.split, lines)]
+    sweep = None
     for kind, ref in work:
+        if kind.startswith("script:"):
+            _, node, pid, driver = kind.split(":")
+            place = NodeAffinitySchedulingStrategy(node, soft=False)
+            there = upwell.remote(num_cpus=0, max_retries=0, scheduling_strategy=place)
+            _asking = there(_ask_to_stop).remote(int(pid))
+            upwell.wait([ref], timeout=_STOP_PATIENCE_S)
+            sweep = functools.partial(there(_kill_orphans).remote, driver)
         if kind == "actor":
             endings.append(session.kill(ref, False))
         else:
@@ -73,7 +84,32 @@ def stop(lines: list[str]) -> int:
     session.flush()
     if endings:
         upwell.wait(endings, num_returns=len(endings), timeout=_STOP_PATIENCE_S if len(work) > 1 else None)
+    if sweep:
+        upwell.wait([sweep()], timeout=_STOP_PATIENCE_S)
     return 0
+
+
+def _ask_to_stop(pid: int) -> None:
+    if os.getpgid(pid) == os.getpgrp():  # Otherwise it is ending by itself, or has ended.
+        os.kill(pid, _script.STOP_SIGNAL)
+
+
+@upwell.unrecorded()
+def _kill_orphans(driver: str) -> None:
+    """Those in the workers' process group that this job has started, and descend from no worker."""
+    group, parents, mark = os.getpgrp(), {}, f"{_script.JOB_VARIABLE}={driver}".encode()
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(OSError, ValueError), open(f"/proc/{pid}/stat", "rb") as file:
+            _, parent, its_group, *_ = file.read().rpartition(b")")[2].split()
+            if int(its_group) == group:
+                parents[pid] = int(parent)
+    for pid in parents:
+        root = pid
+        while parents[root] in parents:
+            root = parents[root]
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/environ", "rb") as file:
+            if root != group and mark in file.read().split(b"\0"):
+                os.kill(pid, signal.SIGKILL)
 
 
 def main(verb: str, address: str, *arguments: str) -> int | str:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import _thread
 import atexit
 import builtins
 import contextlib
@@ -36,6 +37,9 @@ if TYPE_CHECKING:
 _SIGNALLED = 128
 """Plus the signal's number, as a shell has it."""
 _REQUESTS_TO_END = signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT
+JOB_VARIABLE = "UPWELL_JOB"
+"""By which the programs that a script starts are known, once their parents have gone."""
+STOP_SIGNAL = signal.SIGRTMIN + 6
 _BRIEF_LIFE_S = 60
 _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
@@ -84,6 +88,8 @@ class Script:
         self._ending = threading.Lock()
         self._handled_signals: set[int] = set()
         self._own_signals: set[int] = set()
+        os.environ[JOB_VARIABLE] = self.driver
+        signal.signal(STOP_SIGNAL, lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
         _note_handlers(self._handled_signals)
         _stand_in_for_exits()
         process.snapshot_hooks.append(_EngineDescriptors())
@@ -168,6 +174,13 @@ class Script:
             os.setpgid(0, 0)  # What it leaves running is not ended with its worker.
         thread.run = None  # So no savepoint is taken from here on.
         self._output.end(status % 256, is_orderly, successor)
+
+    def _stop(self) -> NoReturn:
+        """It ends with a result, since that has its output. Its node ends its descendants."""
+        self._ending.acquire()
+        with contextlib.suppress(OSError):
+            os.write(2, b"upwell: the job has been stopped\n")
+        self._output.end(1, False, None)
 
 
 class _EngineDescriptors:

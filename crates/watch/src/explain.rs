@@ -23,6 +23,9 @@ pub struct Explanation {
     pub story: Vec<Moment>,
     #[serde(skip)]
     pub job: Option<JobReport>,
+    /// Which has that job.
+    #[serde(skip)]
+    pub node: Option<NodeId>,
 }
 
 #[derive(Serialize)]
@@ -54,7 +57,7 @@ pub fn resolve(line: &mut Line, id_or_name: &str) -> Result<ObjectId, Error> {
 
 pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error> {
     let mut explanation =
-        Explanation { chain: Vec::new(), remark: None, congestion: None, story: Vec::new(), job: None };
+        Explanation { chain: Vec::new(), remark: None, congestion: None, story: Vec::new(), job: None, node: None };
     let (mut next, mut seen) = (Some(subject), Vec::new());
     while let Some(id) = next {
         if seen.contains(&id.task) {
@@ -69,6 +72,7 @@ pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error>
         let job = sightings.iter().find_map(|it| Some((it.node(), it.seen.account.jobs.first()?)));
         if seen.is_empty() {
             (explanation.story, explanation.job) = (story(id, &sightings), job.map(|(_, job)| job.clone()));
+            explanation.node = job.map(|(node, _)| node);
             let has_ended =
                 |it: &Sighting| it.seen.account.outcome.as_ref().is_some_and(|it| !matches!(it, Outcome::Pending));
             let transfers = sightings.iter().map(|it| (it.node(), &it.seen.account.transfers));

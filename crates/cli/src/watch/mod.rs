@@ -153,11 +153,12 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
         }
         return Err(Error::NothingToStop(explanation.chain[0].text.clone()));
     };
-    let host =
-        found.callee.map(|actor| upwell_watch::explain(&mut line, actor.object())).transpose()?.and_then(|it| it.job);
-    let (kind, id) = match host {
-        Some(host) if host.label == SCRIPT_CLASS => {
-            jobs::stop(target, &[("call", found.id), ("actor", host.id)], python)?;
+    let host = found.callee.map(|actor| upwell_watch::explain(&mut line, actor.object())).transpose()?;
+    let (kind, id) = match host.and_then(|it| it.job.zip(it.node)) {
+        Some((host, node)) if host.label == SCRIPT_CLASS => {
+            let script = |pid| format!("script:{node}:{pid}:{}", found.driver);
+            let kind = host.pid.or(found.pid).map_or("call".into(), script);
+            jobs::stop(target, &[(&kind, found.id), ("actor", host.id)], python)?;
             stop_program(&mut line, found.driver, |work| jobs::stop(target, work, python))?;
             say("The script has been stopped.");
             return Ok(());
