@@ -9,3 +9,9 @@ Tests: `sized_init_ignores_cluster.py` and `subprocess_of_a_job_leaves_cluster.p
 requires this one.
 
 Cost: the size has no effect while a cluster is running.
+
+## Still open
+
+The `upwell` command itself, but for `run`, takes `auto` to mean the usual folder. So in a job on any other cluster it needs `--dir` or
+`--address`: `tests/bugs/commands/command_in_a_job_misses_its_cluster.py`. It connects by an address and a key, and a worker knows only
+its node's socket. No fix was tried.
