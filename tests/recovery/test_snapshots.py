@@ -23,6 +23,7 @@ import pytest
 
 import upwell
 from support import run_upwell, until
+from upwell._worker.snapshots import open_files
 
 OFTEN = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.2"}}
 NOT_YET = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "1000"}}
@@ -602,3 +603,10 @@ def test_a_reply_gets_its_snapshot_though_a_machine_that_is_asked_has_just_died(
     upwell.get(reader.read.remote())
     idle_testbed.kill_node(victim["id"])
     assert idle_testbed.listed("Reader")[0]["restores_from"] in ("savepoint", "snapshot")
+
+
+def test_a_transaction_that_is_under_way_does_not_turn_an_actor_to_pickles(tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "database")) as database:
+        database.execute("create table steps (number)")
+        database.execute("insert into steps values (0)")
+        assert not (open_files.unheld() or "").startswith(str(tmp_path))

@@ -31,8 +31,9 @@ class _File(NamedTuple):
 
 
 def unheld() -> str | None:
-    """The path of one that no image can hold, as none can a writable map's."""
-    return next((it.path for it in _sort()[1] if it.status.st_nlink), None)
+    """The path of one that no image can hold, such as a writable map's. A transaction's files are soon free."""
+    named = (it for it in _sort()[1] if it.status.st_nlink and not it.path.endswith("-journal"))
+    return next((it.path for it in named if not _is_database(it)), None)
 
 
 def _sort() -> tuple[list[_File], list[_File]]:
@@ -51,9 +52,12 @@ def _sort() -> tuple[list[_File], list[_File]]:
 
 
 def _can_be_held(file: _File, openings: int) -> bool:
-    with io.FileIO(f"/proc/self/fdinfo/{file.descriptor}") as about:
-        if b"\nlock:" in about.readall():
-            return False
+    try:
+        with io.FileIO(f"/proc/self/fdinfo/{file.descriptor}") as about:
+            if b"\nlock:" in about.readall():
+                return False
+    except FileNotFoundError:  # Another thread has closed it.
+        return False
     if file.status.st_nlink and _is_database(file):
         return True
     is_recorded = handles.find(file.descriptor) is not None
@@ -65,7 +69,9 @@ def _can_be_held(file: _File, openings: int) -> bool:
 
 def _is_database(file: _File) -> bool:
     """Its statements are recorded, and SQLite begins each transaction by looking for what has changed."""
-    return os.pread(file.descriptor, len(_SQLITE), 0) == _SQLITE
+    with contextlib.suppress(OSError):  # Another thread may have closed it.
+        return os.pread(file.descriptor, len(_SQLITE), 0) == _SQLITE
+    return False
 
 
 class OpenFiles:
