@@ -19,6 +19,9 @@ class Performer:
     def is_cancelled(self) -> bool:
         return bool(self._step.is_cancelled)
 
+    def take_saved_items(self, _step: bytes) -> list[Any]:
+        return []
+
     def yield_item(self, index: int, item: Any, _so_far: object) -> None:
         if item is not None:
             self._step.add_item(index, item)
