@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from upwell._worker.inputs import clocks
-from upwell._worker.snapshots.memory import resident_bytes
+from upwell._worker.snapshots.memory import own_bytes
 
 VARIABLE = "UPWELL_SNAPSHOT_INTERVAL_S"
 
@@ -72,7 +72,7 @@ class Pace:
         if self._queued_before_s is None:
             self._queued_before_s = queued_s
         replay_s = work_s + queued_s - self._queued_before_s
-        return replay_s >= first_after_s and work_s >= _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * resident_bytes()
+        return replay_s >= first_after_s and work_s >= _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * own_bytes()
 
     def note_cost(self, cost_s: float, *, is_whole: bool = False) -> None:
         self._owed_s += cost_s if is_whole else 0
