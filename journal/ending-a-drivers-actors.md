@@ -15,10 +15,10 @@ kept their cores. Yet a driver may also start a run and leave, so its exit alone
 Only the last was built, so there are no figures to compare.
 
 A program is over when every shard has had none of its work, in its tables or its unacknowledged letters, since an earlier
-poll that all answered. Questions and answers are letters, so an answer never rests on an unsaved end of a log. Only the
-actors that the driver made are ended: those that they made then lose their holders.
+poll that all answered. Questions and answers are letters, so an answer never rests on an unsaved end of a log. The
+actors that the driver made are then ended, and [those that its tasks and actors made](bugs/C19-a-tasks-actors-outlive-their-program.md).
 
-A driver whose actors end by themselves costs one record and no letter. No poll is sent while the driver's shard can see
+A driver that makes all of its actors itself, if they end by themselves, costs one record and no letter. No poll is sent while the driver's shard can see
 work of the program, so a submitted script costs the others nothing either. A loop that only other shards can see costs a
 letter to each shard and back every eight seconds. A shard with a queue long enough to be shelved answers that it is busy.
 

@@ -11,6 +11,7 @@ use upwell_protocol::{ActorId, CallerId, GroupId, Lsn, ShardId, Spec, codec};
 
 use super::delivery::Delivery;
 use super::job::Job;
+use super::objects::Objects;
 use super::record::{By, Envelope, Errand, Letter};
 use super::{Effect, Tables, errands};
 
@@ -20,6 +21,10 @@ pub(super) struct Estates {
     made: BTreeMap<CallerId, BTreeSet<ActorId>>,
     /// The placement groups that its tasks and actors have made, which are held until the estate is closed.
     kept: BTreeMap<CallerId, Vec<GroupId>>,
+    /// This shard's drivers whose tasks or actors have made actors, which only a poll can end.
+    scattered: BTreeSet<CallerId>,
+    /// For a program of any shard: the actors that its jobs have made here. Some may have ended.
+    wards: BTreeMap<CallerId, BTreeSet<ActorId>>,
     /// For a program of any shard: the poll since which none of its work has been here, or passed through.
     quiet: BTreeMap<CallerId, Poll>,
 }
@@ -42,9 +47,16 @@ pub enum Ruling {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Word {
     Question(Poll),
-    Answer { poll: Poll, quiet_since: Option<Poll> },
+    Answer {
+        poll: Poll,
+        quiet_since: Option<Poll>,
+    },
     Closed,
     Keep(GroupId),
+    /// The sender has wards of the program.
+    Scattered,
+    /// As `Closed`, and it is known that no work is left.
+    Over,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,12 +80,20 @@ impl Estates {
 }
 
 /// The actor or placement group is not detached.
-pub(super) fn note_making(d: &mut Delivery, by: By, spec: &Spec, is_group: bool) {
+pub(super) fn note_making(d: &mut Delivery, by: By, spec: &Spec, is_group: bool, has_detached_maker: bool) {
     let (actor, driver) = (spec.id.actor(), spec.driver);
     if matches!(by, By::Lease { driver: true, .. }) {
         note_actor(d.tables, driver, actor);
     } else if is_group && !is_detached(d.tables, by) {
         d.send(driver.shard, Letter::Estate(driver, Word::Keep(actor.task.group())));
+    } else if !is_group && !has_detached_maker && matches!(by, By::Step { .. }) {
+        let Tables { estates, objects, .. } = &mut *d.tables;
+        let wards = estates.wards.entry(driver).or_default();
+        let is_first = wards.is_empty();
+        enrol(wards, objects, actor);
+        if is_first {
+            d.send(driver.shard, Letter::Estate(driver, Word::Scattered));
+        }
     }
 }
 
@@ -83,11 +103,22 @@ fn is_detached(tables: &Tables, maker: By) -> bool {
 }
 
 fn note_actor(tables: &mut Tables, driver: CallerId, actor: ActorId) {
-    let made = tables.estates.made.entry(driver).or_default();
+    enrol(tables.estates.made.entry(driver).or_default(), &tables.objects, actor);
+}
+
+fn enrol(made: &mut BTreeSet<ActorId>, objects: &Objects, actor: ActorId) {
     if made.len().is_power_of_two() {
-        made.retain(|earlier| tables.objects.contains(earlier.object()));
+        made.retain(|earlier| objects.contains(earlier.object()));
     }
     made.insert(actor);
+}
+
+fn end_all(d: &mut Delivery, actors: Option<BTreeSet<ActorId>>) {
+    for actor in actors.unwrap_or_default() {
+        if d.tables.objects.contains(actor.object()) {
+            errands::send(d, actor, Errand::Orphan);
+        }
+    }
 }
 
 pub(super) fn note_departure(d: &mut Delivery, driver: CallerId) {
@@ -110,7 +141,7 @@ pub(super) fn groups(tables: &Tables, driver: CallerId) -> impl Iterator<Item = 
 }
 
 pub fn has_survivors(tables: &Tables, driver: CallerId) -> bool {
-    tables.estates.made.get(&driver).into_iter().flatten().any(|actor| tables.objects.contains(actor.object()))
+    tables.estates.scattered.contains(&driver) || actors(tables, driver).any(|it| tables.objects.contains(it.object()))
 }
 
 /// Whether something that the driver itself submitted is still under way in another shard.
@@ -123,7 +154,7 @@ pub fn is_awaiting(tables: &Tables, driver: CallerId) -> bool {
 /// call to one of its actors. A queue too long to look through may hide some.
 pub fn is_busy(tables: &Tables, driver: CallerId) -> bool {
     let is_work = |job: &Job| {
-        let is_ward = job.spec().id.caller == driver && job.actor.as_ref().is_some_and(|it| !it.options().detached);
+        let is_ward = job.spec().driver == driver && job.actor.is_some() && !job.is_detached;
 
         let finished = job.indices().take_while(|index| !job.is_open(*index)).count();
         job.group().is_none() && job.specs().skip(finished).any(|spec| is_ward || spec.driver == driver)
@@ -140,7 +171,7 @@ pub fn is_busy(tables: &Tables, driver: CallerId) -> bool {
 }
 
 pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
-    let Estates { made, kept, quiet } = &mut d.tables.estates;
+    let Estates { made, kept, scattered, quiet, .. } = &mut d.tables.estates;
     let (shards, word) = match ruling {
         Ruling::Ask(poll, shards) => (shards, Word::Question(poll)),
         Ruling::Answer { poll, is_busy } => {
@@ -150,13 +181,12 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
         }
         Ruling::Close(shards) => {
             let kept = kept.remove(&driver).unwrap_or_default();
-            for actor in made.remove(&driver).unwrap_or_default() {
-                if d.tables.objects.contains(actor.object()) {
-                    errands::send(d, actor, Errand::Orphan);
-                }
-            }
+            // Such an estate always has survivors, so it is closed only by a poll.
+            let word = if scattered.remove(&driver) { Word::Over } else { Word::Closed };
+            let made = made.remove(&driver);
+            end_all(d, made);
             d.tables.objects.release_all(kept.into_iter().map(GroupId::object));
-            (shards, Word::Closed)
+            (shards, word)
         }
     };
     shards.into_iter().for_each(|shard| d.send(shard, Letter::Estate(driver, word)));
@@ -174,6 +204,18 @@ pub(super) fn read(d: &mut Delivery, from: ShardId, driver: CallerId, word: Word
                 d.tables.estates.kept.entry(driver).or_default().push(group);
                 note_actor(d.tables, driver, group.actor());
             }
+        }
+        Word::Scattered => {
+            d.tables.estates.scattered.insert(driver);
+            d.tables.estates.made.entry(driver).or_default();
+            if d.tables.leases.get(driver).is_none() {
+                note_departure(d, driver);
+            }
+        }
+        Word::Over => {
+            d.tables.estates.quiet.remove(&driver);
+            let wards = d.tables.estates.wards.remove(&driver);
+            end_all(d, wards);
         }
         Word::Closed => _ = d.tables.estates.quiet.remove(&driver),
     }

@@ -32,7 +32,7 @@ pub struct Job {
     pub(super) barriers: BTreeMap<ActorId, ObjectId>,
     /// How many jobs lie between this one and a driver.
     pub depth: u16,
-    /// It is a detached actor, or descends from one, so it is not stopped with its program.
+    /// It is a detached actor, or descends from one or from another program's actor, so it is not stopped with its program.
     pub is_detached: bool,
     pub moves: u8,
     /// Like `moves`, but never reset, so that an owner can tell which news of the job is the latest.

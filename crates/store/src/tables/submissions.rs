@@ -25,7 +25,9 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
         By::Step { step, .. } => (step.job, tables.jobs.get(&step.job).zip(tables.step(step))),
     };
     let depth = parent.map_or(0, |(job, _)| job.depth.saturating_add(1));
-    let is_detached = tables.jobs.get(&caller).is_some_and(|job| job.is_detached);
+    // A call lends its driver to whatever it makes, but what another program's actor makes does not end with that driver.
+    let is_lent = |job: &Job| job.actor.is_some() && job.spec().driver != spec.driver;
+    let is_detached = tables.jobs.get(&caller).is_some_and(|job| job.is_detached || is_lent(job));
     // A declared parent would submit this again, so the submission rests on no more than the parent does.
     let sure_parent = parent.filter(|(job, step)| step.spec.deterministic && !job.spec().runs_ahead);
     let rests_on = sure_parent.map_or(d.lsn, |(job, step)| job.basis_of(step));
@@ -33,7 +35,7 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
         Kind::Task(_) => add_job(d, spec, depth, is_detached, rests_on),
         Kind::Actor(_, options) => {
             if !options.detached {
-                estates::note_making(d, by, &spec, options.group.is_some());
+                estates::note_making(d, by, &spec, options.group.is_some(), is_detached);
             }
             let is_detached = is_detached || options.detached;
             let claim = options.name.clone().map(|name| Letter::Claim { actor: id.actor(), name });
