@@ -20,6 +20,7 @@ Neither is measured. There is a new message.
 **A driver with no node on its machine** reached its shard's primary only directly, and waited until the link was mended. Now, when its connection has timed
 out and the primary does not answer, it goes through the last node that did. That node only copies bytes (`runtime/src/net/relay.rs`), and is left if it is declared
 dead. The test is `durability/broken_link_stops_driver_without_node.py`. The driver loses about 15 s, and keeps to the longer way until that connection ends.
-There is a new `Hello`.
+There is a new `Hello`. At first only silence counted, so a firewall that refuses left the driver waiting. Now any failure to connect does, which costs one more
+question each round while a primary is dead (`durability/firewall_refuses_driver_without_node.py`, in which the node between then hangs too).
 
 **Left.** A new node that knows no voter but the leader must reach the leader.

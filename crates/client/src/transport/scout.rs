@@ -1,8 +1,7 @@
 //! Finds the node for a driver. Each node is asked on a thread of its own, so a frozen one holds nothing up.
-//! A primary that is silent is asked through another node, since it may be only the link to it that is broken.
+//! A primary that does not answer is asked through another node, since it may be only the link to it that is broken.
 
 use std::collections::VecDeque;
-use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -129,17 +128,14 @@ impl Scout {
             }
             let (route, report) = match self.hear(end.saturating_duration_since(Instant::now()))? {
                 (route, Ok(report)) => (route, report),
-                (Route { endpoint, relay: None }, Err(upwell_link::Error::Io(error)))
-                    if matches!(
-                        error.kind(),
-                        ErrorKind::TimedOut
-                            | ErrorKind::HostUnreachable
-                            | ErrorKind::NetworkUnreachable
-                            | ErrorKind::PermissionDenied
-                    ) && primary.is_some_and(|primary| primary.address == endpoint) =>
+                // Even a refusal may be a firewall's.
+                (Route { endpoint, relay: None }, Err(upwell_link::Error::Io(_)))
+                    if primary.is_some_and(|primary| primary.address == endpoint) =>
                 {
                     let relay = self.last_reached.filter(|relay| *relay != endpoint && self.is_living(*relay));
-                    self.ask(Route { endpoint, relay });
+                    if relay.is_some() {
+                        self.ask(Route { endpoint, relay });
+                    }
                     continue;
                 }
                 _ => continue,
