@@ -19,5 +19,9 @@ other for good. After a power cut the first then had no quorum. Now a cluster th
 larger one with the same key says that its founder had that address. The test is `cluster/empty_founder_disk_founds_second_cluster.py`. One in the coordinator had
 required the second cluster to last, and now does so only at other addresses. The cost: to begin anew at an address while old nodes still run, use a new key.
 
+At first that also took a cluster with `--copies 1`, which works alone: a retired machine that was switched on had it set aside all that it had acknowledged
+(`cluster/retired_node_takes_over_new_cluster.py`). Only one that needs a second machine to save, and so has nothing to lose, now gives itself up. With `--copies 1` both
+log an error and are left as they are.
+
 **Still open.** Until the first cluster calls, the second answers as an empty one, and if a new machine joins it meanwhile both only log an error.
 That is [S1's remainder](S1-old-founder-disk.md), and has its test.

@@ -285,8 +285,8 @@ impl Coordinator {
         }
     }
 
-    /// A founder that has lost its disk but not its key founds a second cluster. It gives that up if nobody has joined it,
-    /// and one with the same key says that its own founder had this address.
+    /// A founder that has lost its disk but not its key founds a second cluster. It gives that up if it can have saved
+    /// nothing, and one with the same key says that its own founder had this address.
     fn handle_other_cluster(&mut self, from: Peer, cluster: ClusterId, body: Body) {
         let Some(state) = self.ledger.state().filter(|_| !matches!(self.life, Life::Expelled)) else {
             return self.log_stranger(from);
@@ -294,6 +294,7 @@ impl Coordinator {
         let (mine, founder) = (state.ancestry(), state.view.members.get(&state.view.registry.home()));
         let is_from_founder = founder.is_some_and(|founder| founder.info.peer.address == from.address);
         match (body, mine.members) {
+            (_, 1) if state.view.copies_to_save() == 1 => {}
             (Body::Ancestry(theirs), 1) if theirs.members > 1 => return self.give_up_history(from, cluster, theirs),
             (Body::Ancestry(theirs), 2..) if theirs.members == 1 && is_from_founder => {
                 self.outbox.send(from.address, Body::Ancestry(mine))
