@@ -79,6 +79,21 @@ fn two_usable_copies_of_three_are_enough_and_one_is_if_the_rest_are_forgotten() 
 }
 
 #[test]
+fn a_third_copy_that_is_a_little_late_leads_if_it_is_the_furthest() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        let mut cluster = cluster_with(Charter { durability, ..CHARTER });
+        kill_and_bury(&mut cluster, &[5, 6, 7]);
+        cluster.nodes[7].reach = Some((Epoch(1), Lsn(9)));
+        (5..7).for_each(|index| cluster.restart(index));
+        cluster.run_for(ms(2500));
+        assert_eq!(cluster.shard(5).primary, None);
+        cluster.restart(7);
+        cluster.run_until(|cluster| cluster.shard(5).primary.is_some());
+        assert_eq!(cluster.shard(5).primary, Some(cluster.peer(7)));
+    }
+}
+
+#[test]
 fn after_a_power_cut_every_shard_goes_on_without_any_one_machine_in_whatever_order_the_rest_return() {
     for (gone, seed) in (0..9).flat_map(|gone| (0..6).map(move |seed| (gone, seed))) {
         let mut cluster = Cluster::of(9, seed);
