@@ -98,4 +98,21 @@ mod tests {
             assert!((0..sound.len()).all(|at| [sound[at], found[at]].contains(&repaired[at])), "byte {at}");
         }
     }
+
+    #[test]
+    fn a_frame_that_is_torn_or_spoilt_twice_comes_back_as_it_was_written_or_not_at_all() {
+        let mut sound: Vec<_> = (0..HEADER_BYTES + SUMS_BYTES + 30).map(|at| (at * 97) as u8).collect();
+        let header = frame::Header { life: 1, synced: Address::start_of(1), ends_segment: false };
+        frame::finish(&mut sound, Address::start_of(1), header);
+        for (from, to) in (0..sound.len()).flat_map(|from| (from..sound.len()).map(move |to| (from, to))) {
+            let (mut torn, mut spoilt, mut mimicking) = (sound.clone(), sound.clone(), sound.clone());
+            torn[from..=to].fill(0);
+            (spoilt[from], spoilt[to]) = (!sound[from], sound[to] ^ 1);
+            // To the sums, two equal errors look like one in the word between them.
+            (mimicking[from], mimicking[to]) = (sound[from].wrapping_add(1), sound[to].wrapping_add(1));
+            for found in [&torn[..], &torn[..to], &spoilt[..], &mimicking[..]] {
+                assert!(repair(1, found).is_none_or(|repaired| repaired == sound), "bytes {from} and {to}");
+            }
+        }
+    }
 }

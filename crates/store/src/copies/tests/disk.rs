@@ -40,6 +40,13 @@ impl Disk {
         }
     }
 
+    pub fn flip_a_bit(&mut self, dice: &mut Dice) {
+        let at = dice.index(self.bytes().max(1));
+        if let Some(byte) = self.files.values_mut().flatten().nth(at) {
+            *byte ^= 1 << dice.below(8);
+        }
+    }
+
     /// In two words, which is more than a frame can repair.
     pub fn flip_bits(&mut self, dice: &mut Dice) {
         let (at, bit) = (dice.index(self.bytes().max(1)), 1 << dice.below(8));

@@ -291,6 +291,22 @@ fn the_only_copy_is_never_taken_for_a_shorter_log_wherever_a_bit_flips() {
 }
 
 #[test]
+fn the_only_copy_survives_one_flipped_bit_after_each_power_cut() {
+    for seed in 0..300 {
+        let mut world = World::new(seed, 1, 1, 1, Durability::Disk);
+        for _ in 0..3 {
+            write_and_settle(&mut world, seed as usize % 60);
+            let before = saved(&world);
+            world.lose_power(0);
+            world.machines[0].disk.flip_a_bit(&mut world.dice);
+            world.restart(0);
+            world.settle();
+            assert!(world.coordinator.config(SHARD).primary.is_some() && saved(&world) >= before, "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn the_only_copy_survives_losing_power_at_any_moment() {
     for seed in 0..30 {
         let mut world = World::new(seed, 1, 1, 1, Durability::Disk);
