@@ -148,7 +148,7 @@ fn blobs_that_are_persisted_together_are_all_found_again() {
     assert!(rig.get(&mut rig.local_driver(), &numbers) == expected);
 }
 
-fn flip_bits(dir: &Path) {
+fn flip_a_bit(dir: &Path) {
     let path = fs::read_dir(dir.join("blobs")).unwrap().next().unwrap().unwrap().path();
     let mut bytes = fs::read(&path).unwrap();
     bytes[50_000] ^= 1;
@@ -162,7 +162,7 @@ fn rotten_rig(dir: &Path) -> Rig {
     let rig = Rig::new(dir, &key);
     drop(rig.local_driver());
     hear!(rig, Input::Closed { .. });
-    flip_bits(dir);
+    flip_a_bit(dir);
     rig
 }
 
@@ -192,7 +192,7 @@ fn a_damaged_blob_that_does_not_come_back_is_never_shown_and_blames_nobody() {
 fn a_blob_that_was_damaged_while_the_node_was_down_is_not_found() {
     let (dir, key) = (tempdir().unwrap(), Key::generate());
     persist(&Rig::new(dir.path(), &key), 1, 100_000);
-    flip_bits(dir.path());
+    flip_a_bit(dir.path());
     assert_eq!(Rig::new(dir.path(), &key).restart().1.blobs, []);
 }
 
@@ -216,7 +216,7 @@ fn damage_that_nobody_reads_is_found_in_the_background() {
     let (mailbox, mail) = Mailbox::new(poll.registry(), mio::Token(0)).unwrap();
     let mut blobs = Blobs::open(Some(&folder), STORE_BYTES, mailbox).unwrap();
     blobs.verify_all().unwrap();
-    flip_bits(dir.path());
+    flip_a_bit(dir.path());
 
     blobs.scrub(Time(0));
     blobs.scrub(blobs.deadline().unwrap());
