@@ -19,3 +19,5 @@ was measured. Protocol: `Op::Unrepeatable`.
 Still open: installed packages are trusted to stay as they are, and to agree between machines, while a value is held. After an upgrade
 and a death, such a value raises `NondeterminismError`. `tests/bugs/calls/uncopied_result_after_upgrade.py` shows it. No re-run can give the old bytes once the old
 code has gone, so the only cure is to copy every result, and to have no lineage.
+That was tried, by calling every declared task unrepeatable. The program then passed, but nothing was recomputed any more, so
+`test_values_that_nobody_reads_are_not_recomputed` failed. It was not kept, and its cost in speed was not measured.
