@@ -5,7 +5,6 @@ from __future__ import annotations
 import _sqlite3
 import collections
 import contextlib
-import copy
 import functools
 import itertools
 from collections.abc import Iterator
@@ -13,9 +12,7 @@ from types import FrameType
 from typing import Any
 
 from upwell._worker.inputs import connections, outside
-from upwell._worker.inputs.statements import OWN_QUERY, Outcome, Session, Statement
-
-_ROWS_AT_A_TIME = 10_000
+from upwell._worker.inputs.statements import OWN_QUERY, ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
 
 
 def _frame_of(asker: Any) -> FrameType | None:
@@ -40,20 +37,23 @@ class Cursor(_sqlite3.Cursor):
         return self._executescript(_frame_of(outside.asker()), sql)
 
     def _execute(self, frame: FrameType | None, sql: str, parameters: Any) -> Any:
-        statement = Statement("execute", sql, _fixed(parameters))
+        statement = Statement("execute", sql, parameters)
         outcome, cursor = self._run(frame, statement)
         self.description, self.rowcount, self.lastrowid = outcome.description, outcome.rowcount, outcome.lastrowid
         self._take(statement, outcome, cursor, 0)
         return self
 
     def _executemany(self, frame: FrameType | None, sql: str, parameters: Any) -> Any:
-        rest, count = map(_fixed, parameters), 0
-        while True:
-            some = list(itertools.islice(rest, _ROWS_AT_A_TIME))
-            count += self._run(frame, Statement("executemany", sql, some))[0].rowcount
-            if len(some) < _ROWS_AT_A_TIME:
-                self.rowcount = count
-                return self
+        if type(parameters) in (list, tuple):
+            starts = range(0, len(parameters) or 1, ROWS_AT_A_TIME)
+            parts = (Statement("executemany", sql, parameters[at : at + ROWS_AT_A_TIME]) for at in starts)
+            count = sum(self._run(frame, part)[0].rowcount for part in parts)
+        else:
+            connection: Any = self.connection
+            rest, count = iter(parameters), self._run(frame, Statement("executemany", sql))[0].rowcount
+            count += connection._session.run_drawn(connection, frame, sql, rest)
+        self.rowcount = max(count, -1)
+        return self
 
     def _executescript(self, frame: FrameType | None, sql: str) -> Any:
         connection: Any = self.connection
@@ -92,6 +92,8 @@ class Cursor(_sqlite3.Cursor):
             if not self._rows:
                 return
             row, make = self._rows.popleft(), self.row_factory
+            if type(row) is Failure:
+                raise row.error
             is_native = isinstance(make, type) and issubclass(make, _sqlite3.Row)
             yield row if make is None else make(_described(self.description) if is_native else self, row)
 
@@ -110,11 +112,6 @@ class Cursor(_sqlite3.Cursor):
     def close(self) -> None:
         super().close()
         self._rows, self._rest = (), None
-
-
-def _fixed(parameters: Any) -> Any:
-    """They may be held back, and their owner may change them meanwhile."""
-    return copy.copy(parameters) if isinstance(parameters, list | dict) else parameters
 
 
 @functools.lru_cache(256)

@@ -9,8 +9,11 @@ from __future__ import annotations
 import _sqlite3
 import collections
 import contextlib
+import copy
+import itertools
 import re
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, NamedTuple
 
@@ -22,6 +25,8 @@ from upwell._worker.inputs.outside import Request
 
 OWN_QUERY = "select changes() as _upwell"
 """The user's trace leaves it out."""
+ROWS_AT_A_TIME = 10_000
+_END = object()
 _BATCH_BYTES, _VALUE_BYTES = 1 << 20, 8
 _READS = "select", "values", "with", "explain", "pragma", "begin", "savepoint", "rollback", "attach", "detach", ""
 _COMMITS = "commit", "end", "release"
@@ -63,6 +68,18 @@ class Outcome(NamedTuple):
     checksum: int = 0
     last_changes: int = 0
     """What `changes()` gives."""
+    drawn: int = 0
+    """How many rows were taken from an iterator."""
+
+
+class Failure:
+    """In place of the row at which a query failed."""
+
+    def __init__(self, error: Exception) -> None:
+        self.error = error
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Failure) and type(other.error) is type(self.error)
 
 
 class Session:
@@ -79,10 +96,13 @@ class Session:
         self._last_skipped: Outcome | None = None
         self._private = {"temp"}
         """The names of the tables and databases that end with the connection."""
+        self._batches: dict[int, Callable[[], None]] = {}
+        """By thread, what logs the rows that it has run from an iterator so far."""
 
     def run(self, connection: Any, frame: FrameType | None, statement: Statement) -> tuple[Outcome, Any]:
         """Also returns the cursor that has the rest of the rows, if there is one."""
         verb = statement.verb
+        self._end_batch()
         if frame is None:
             self.go_live(connection)
             outcome, cursor = self._execute(connection, statement)
@@ -116,6 +136,58 @@ class Session:
         if self._has_written and not outcome.in_transaction and not found.was_begun:
             outside.save()
         return outcome, cursor
+
+    def run_drawn(self, connection: Any, frame: FrameType | None, text: str, rest: Iterator[Any]) -> int:
+        """Each row is run before the next is drawn, since the iterator may reuse it, fail, or use the database."""
+        if frame is None:
+            return self.run(connection, frame, Statement("executemany", text, rest))[0].rowcount
+        count, row = 0, next(rest, _END)
+        while row is not _END:
+            if connection.in_transaction:
+                with native_reads.unseen():
+                    more, row = self._run_batch(connection, frame, text, row, rest)
+            else:
+                more = self.run(connection, frame, Statement("executemany", text, [row]))[0].rowcount
+                row = next(rest, _END)
+            count += more
+        return count
+
+    def _run_batch(self, connection: Any, frame: FrameType, text: str, row: Any, rest: Any) -> tuple[int, Any]:
+        """Logs as one the rows up to the iterator's next statement. Returns their `rowcount`, and the row after."""
+        found, checksum = self._find(frame, "drawn", text, parameters=row)
+        self._has_written = True
+        if isinstance(found, Outcome):
+            rows = list(map(_fixed, itertools.chain([row], itertools.islice(rest, found.drawn - 1))))
+            self._skip(connection, Statement("executemany", text, rows), found)
+            if found.error:
+                raise found.error
+            return found.rowcount, next(rest, _END)
+        self.go_live(connection)
+        cursor, before, owner = _sqlite3.Cursor(connection), connection.total_changes, threading.get_ident()
+        count, drawn, outcome = 0, 0, Outcome([], disk=self.disk, checksum=checksum)
+
+        def log() -> None:
+            changes, is_open = connection.total_changes - before, _is_in_transaction(connection)
+            found.end(outcome._replace(rowcount=count, changes=changes, in_transaction=is_open, drawn=drawn))
+
+        self._batches[owner] = log
+        try:
+            while row is not _END and owner in self._batches and drawn < ROWS_AT_A_TIME:
+                drawn += 1
+                try:
+                    with unrecorded():
+                        count += cursor.executemany(text, (row,)).rowcount
+                except Exception as error:
+                    outcome = outcome._replace(rows=(), error=error)
+                    raise
+                row = next(rest, _END)
+        finally:
+            self._end_batch()
+        return count, row
+
+    def _end_batch(self) -> None:
+        if self._batches and (log := self._batches.pop(threading.get_ident(), None)):
+            log()
 
     def _find(self, frame: FrameType, *what: object, parameters: Any) -> tuple[Outcome | Request, int]:
         """The parameters are not part of the site, since a step may have millions of them."""
@@ -176,6 +248,8 @@ class Session:
                 if not (outcome.error and _is_busy(outcome.error)):
                     self._execute(connection, statement)
             return
+        if statement.method != "backup":
+            statement = statement._replace(parameters=_fixed(statement.parameters))
         self.held.append((statement, outcome))
         self.skipped_changes += outcome.changes
         if outcome.lastrowid is not None:
@@ -247,6 +321,20 @@ class Session:
             self.skipped_changes -= self._execute(connection, Statement("executescript", script))[0].changes
 
 
+def _fixed(value: Any) -> Any:
+    """Parameters may be held back, and their owner may change them meanwhile."""
+    if value is None or type(value) in (int, float, str, bytes):
+        return value
+    if type(value) in (list, tuple):
+        return tuple(map(_fixed, value)) if type(value) is tuple else list(map(_fixed, value))
+    if type(value) is dict:
+        return {name: _fixed(it) for name, it in value.items()}
+    try:
+        return bytes(value) if type(value) is memoryview else copy.deepcopy(value)
+    except Exception:
+        return value
+
+
 def _last_changes(connection: Any, outcome: Outcome) -> int:
     with contextlib.suppress(_sqlite3.Error):
         if outcome.lastrowid is not None:
@@ -285,9 +373,12 @@ def _parts_of(statement: Statement) -> Iterator[Statement]:
 def _batch_of(cursor: Any) -> tuple[list[Any], bool]:
     """Also returns whether there may be more."""
     rows, size_bytes = [], 0
-    for row in cursor:
-        rows.append(row)
-        size_bytes += sum(len(it) if type(it) in (str, bytes) else _VALUE_BYTES for it in row)
-        if size_bytes > _BATCH_BYTES:
-            return rows, True
+    try:
+        for row in cursor:
+            rows.append(row)
+            size_bytes += sum(len(it) if type(it) in (str, bytes) else _VALUE_BYTES for it in row)
+            if size_bytes > _BATCH_BYTES:
+                return rows, True
+    except Exception as error:
+        rows.append(Failure(error))
     return rows, False
