@@ -1,10 +1,15 @@
 """What a step has done to a SQLite file is not done again by its replay, which is given the same rows."""
 
+import ast
 import contextlib
+import multiprocessing
 import os
 import sqlite3
+import subprocess
+import sys
 import threading
 import time
+import types
 
 import pytest
 
@@ -13,6 +18,20 @@ from support import until
 
 from .test_inputs import run_through_a_death
 from .test_outside import once
+
+PIECE = """
+import functools, sqlite3
+connect = functools.cache(lambda path: sqlite3.connect(path, isolation_level=None))
+def put(path, number):
+    connect(path).execute("insert into t values (?)", [number])
+"""
+READER = """
+import os, sqlite3, sys
+os.utime(sys.argv[1])
+database = sqlite3.connect(sys.argv[1])
+print(database.execute("select n from t").fetchall())
+database.close()
+"""
 
 
 def query(path, text):
@@ -152,3 +171,79 @@ def test_an_actor_with_threads_inserts_once(testbed, folder):
         kill("Study")
     assert sorted(rows) == list(range(1, 61))
     assert query(folder / "rows.db", "select n from t order by n") == [(number,) for number in range(60)]
+
+
+@pytest.mark.parametrize("level", ["", None])
+def test_each_row_is_run_before_the_next_is_drawn(testbed, folder, level):
+    def fill(path):
+        def reusing():
+            buffer = bytearray(1)
+            for buffer[0] in range(3):
+                yield (buffer,)
+
+        database = sqlite3.connect(path, isolation_level=level)
+        database.execute("create table t (n unique)")
+        insert, find = "insert into t values (?)", "select 1 from t where n = ?"
+        counts = [database.executemany(insert, reusing()).rowcount]
+        with pytest.raises(ValueError, match="invalid literal"):
+            database.executemany(insert, ([int(digit)] for digit in "12x"))
+        new = ([n] for n in (2, 3, 3, 4) if not database.execute(find, [n]).fetchone())
+        counts.append(database.executemany(insert, new).rowcount)
+        with pytest.raises(sqlite3.IntegrityError):
+            database.executemany(insert, rest := iter([[5], [5], [6]]))
+        counts.append(database.executemany(insert, rest).rowcount)
+        return database, (counts, database.total_changes)
+
+    def program(sink):
+        database, counts = fill(folder / "rows.db")
+
+        def slow():
+            yield from [[7], [8]]
+            sink.add.remote(counts)
+            wait_for_the_kill(sink)
+            yield [9]
+
+        database.executemany("insert into t values (?)", slow())
+        database.commit()
+        return counts
+
+    plain, counts = fill(":memory:")
+    assert run_through_a_death(testbed, 1, program) == (counts, [counts])
+    assert query(folder / "rows.db", "select * from t") == [*plain.execute("select * from t"), (7,), (8,), (9,)]
+
+
+def test_a_query_gives_the_rows_before_the_one_that_fails(testbed, folder):
+    def work(path=folder / "rows.db"):
+        database, rows = sqlite3.connect(path), []
+        with pytest.raises(sqlite3.OperationalError, match="malformed"):
+            rows.extend(database.execute("select json(column1) from (values ('1'), ('2'), ('3'), ('{'))"))
+        return rows
+
+    assert once(testbed, work) == work(":memory:") != []
+
+
+@pytest.mark.parametrize("by", ["pool", "command"])
+def test_a_connection_keeps_its_locks_when_its_file_is_saved(testbed, folder, by):
+    @upwell.remote
+    def by_pool():
+        namespace = {"__name__": "piece"}
+        exec(PIECE, namespace)
+        sys.modules["piece"] = types.SimpleNamespace(put=namespace["put"])
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            for number in range(3):
+                pool.apply(namespace["put"], (path, number))
+                rows = query(path, "select n from t")
+        return rows
+
+    @upwell.remote
+    def by_command():
+        database = sqlite3.connect(path, isolation_level=None)
+        for number in range(3):
+            database.execute("insert into t values (?)", [number])
+            done = subprocess.run([sys.executable, "-c", READER, path], capture_output=True, check=True)
+        return ast.literal_eval(done.stdout.decode())
+
+    path = str(folder / "rows.db")
+    query(path, "pragma journal_mode = wal")
+    query(path, "create table t (n)")
+    assert upwell.get((by_pool if by == "pool" else by_command).remote()) == [(0,), (1,), (2,)]

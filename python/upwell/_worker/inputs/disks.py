@@ -11,7 +11,7 @@ import functools
 import os
 import zlib
 from collections.abc import Iterable
-from os import close, fsync, lstat, stat, statvfs
+from os import close, fstat, fsync, listdir, lstat, stat, statvfs
 from os import open as open_for_real
 from stat import S_ISDIR
 
@@ -123,13 +123,30 @@ def _is_folder(path: str) -> bool:
 def sync(file: str | int) -> None:
     """The log must not say that a change was made while a power cut could still undo it."""
     if Recorder.is_durable():
+        flush(file)
+
+
+def flush(file: str | int) -> None:
+    """Closing any descriptor of a file drops the process's locks on it, SQLite's too. So one that is open is used."""
+    with contextlib.suppress(OSError, ValueError):
+        if isinstance(file, int):
+            return fsync(file)
+        if (descriptor := _descriptor_of(file)) is not None:
+            return fsync(descriptor)
+        descriptor = open_for_real(file, os.O_RDONLY | os.O_NONBLOCK)
+        try:
+            fsync(descriptor)
+        finally:
+            close(descriptor)
+
+
+def _descriptor_of(path: str) -> int | None:
+    status = stat(path)
+    for descriptor in () if S_ISDIR(status.st_mode) else map(int, listdir("/dev/fd")):
         with contextlib.suppress(OSError):
-            descriptor = file if isinstance(file, int) else open_for_real(file, os.O_RDONLY | os.O_NONBLOCK)
-            try:
-                fsync(descriptor)
-            finally:
-                if descriptor is not file:
-                    close(descriptor)
+            if os.path.samestat(fstat(descriptor), status):
+                return descriptor
+    return None
 
 
 def forget_machine() -> None:

@@ -5,7 +5,6 @@ Any other is run again, since it may have changed its process, which has died.
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import os
 import pickle
@@ -82,9 +81,7 @@ def _watch(name: tuple[bytes, int], function: Any, /, *args: Any, **keywords: An
     from multiprocessing.reduction import ForkingPickler
 
     for path in changed | set(map(os.path.dirname, changed)):
-        with contextlib.suppress(OSError):
-            os.fsync(descriptor := os.open(path, os.O_RDONLY | os.O_NONBLOCK))
-            os.close(descriptor)
+        disks.flush(path)
     return _Pickled(_arrive, *name, bytes(ForkingPickler.dumps(result)), sorted(changed))
 
 
