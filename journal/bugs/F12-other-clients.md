@@ -9,7 +9,7 @@ An async actor's replay must wake its loop just as the first run did. So there h
 
 **Tests.** `test_requests_by_httpx_and_aiohttp_are_sent_once` and `test_an_async_actor_posts_by_httpx_once`.
 
-**Cost.** Up to two saves for a request. httpx reads a body of up to 64 MB into memory before it sends it.
+**Cost.** Up to two saves for a request. httpx reads a body of up to 64 MB into memory before it sends it. Its async client reads all of a body that comes from a generator, however long.
 
 **Still open.** What is sent on a bare socket is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. The connection has died, and its bytes do not say which of them set
 the session up, and must be sent again, and which gave orders, and must not. A conversation that had ended could be given from the log, but not one that is encrypted, since

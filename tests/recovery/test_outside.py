@@ -613,3 +613,21 @@ def test_a_replay_is_told_the_same_of_an_open_file_and_of_its_locks(testbed, fol
         return status.st_nlink, os.path.samestat(status, os.stat(folder / "lock"))
 
     assert once(testbed, work) == (1, True)
+
+
+def test_httpx_begins_to_send_a_long_body_before_it_has_ended(testbed):
+    @upwell.remote
+    def upload():
+        import httpx
+
+        def body():
+            while len(sizes) < 100:
+                sizes.append(1 << 20)
+                yield bytes(sizes[-1])
+
+        sizes = []
+        with pytest.raises(httpx.ConnectError):
+            httpx.post("http://127.0.0.1:1", content=body())
+        return len(sizes)
+
+    assert upwell.get(upload.remote()) < 100

@@ -108,6 +108,29 @@ def _is_logged(host: str, headers: Any) -> bool:
     return not is_large and "Upgrade" not in headers and not responses.may_be_helper(host)
 
 
+class _Upload:
+    """A body of unknown length. It is read ahead only as far as one that is logged may be long."""
+
+    def __init__(self, stream: Any) -> None:
+        self._stream, self._size_bytes = stream, 0
+        self._pieces: list[bytes] = []
+
+    def _fits(self, piece: bytes) -> bool:
+        self._pieces.append(bytes(piece))
+        self._size_bytes += len(piece)
+        return self._size_bytes <= responses.MAX_BODY_BYTES
+
+    def read(self) -> bool:
+        """Returns whether that was all of it."""
+        self._stream = iter(self._stream)
+        return all(map(self._fits, self._stream))
+
+    def __iter__(self) -> Iterator[bytes]:
+        yield from self._pieces
+        self._pieces = []
+        yield from self._stream
+
+
 def _is_on_actors_loop() -> bool:
     """That records each time that it was woken, and a replay must wake it in the same way."""
     import asyncio
@@ -202,6 +225,9 @@ def _adapt_httpx(httpx: Any) -> None:
             self._exchange.end()
             await _live(self._live and self._live.aclose)
 
+    class Upload(_Upload, httpx.SyncByteStream):  # type: ignore[misc]
+        pass
+
     def begin(frame: Any, request: Any) -> _Exchange:
         return _Exchange(frame, request.method, request.url, request.headers.raw, request.content)
 
@@ -218,6 +244,13 @@ def _adapt_httpx(httpx: Any) -> None:
     def handle(self: Any, request: Any) -> Any:
         if not (asker := outside.asker()) or not _is_logged(request.url.host, request.headers):
             return real(self, request)
+        if "Transfer-Encoding" in request.headers and not isinstance(body := request.stream, httpx.ByteStream):
+            request.stream = Upload(body)
+            if not request.stream.read():
+                try:
+                    return real(self, request)
+                finally:
+                    request.stream = body  # A redirection sends it again.
         request.read()
         if (exchange := begin(asker[0], request)).past or exchange.error:
             return respond(exchange)
