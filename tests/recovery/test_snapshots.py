@@ -610,3 +610,15 @@ def test_a_transaction_that_is_under_way_does_not_turn_an_actor_to_pickles(tmp_p
         database.execute("create table steps (number)")
         database.execute("insert into steps values (0)")
         assert not (open_files.unheld() or "").startswith(str(tmp_path))
+
+
+def test_a_call_that_writes_a_file_needs_no_snapshot(idle_testbed, tmp_path):
+    @upwell.remote
+    class Logger:
+        def log(self):
+            os.close(os.open(tmp_path / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT))
+
+    idle_testbed.start()
+    logger = Logger.remote()
+    upwell.get(logger.log.remote())
+    assert idle_testbed.listed("Logger")[0]["restores_from"] == "constructor"

@@ -17,6 +17,7 @@ from stat import S_ISDIR
 
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
+from upwell._worker.inputs import native_reads
 
 Disk = tuple[int, ...]
 """Empty if it is shared. Otherwise its file system's ID, and then where it was seen, unless that ID is unique."""
@@ -44,7 +45,7 @@ def disk_of(path: str) -> Disk:
 
 @functools.lru_cache(256)
 def _disk(device: int, number: int) -> Disk:
-    with unrecorded():
+    with unrecorded(), native_reads.unseen():
         with open("/proc/self/mountinfo", errors="replace") as table:
             mounts = {line.split()[2]: line.partition(" - ")[2].split()[0] for line in table}
         with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id", "rb") as file:
