@@ -1,5 +1,7 @@
 # A declared rollout does not wait for its calls to be saved
 
+Bookings have since been [deleted](bugs/R7-lapsed-session.md), because they were part of exclusive sessions.
+
 **Problem.** A declared actor's reply follows from its state and its calls, but their *order* is a choice, and must be
 saved before the reply is shown.
 
