@@ -64,12 +64,12 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 One file for each: how it showed, its cause, its fix and its tests. [What the fixes cost](cost-of-the-fixes.md) is measured apart.
 
 - [A1](bugs/A1-crashes-add-up.md): crashes that were far apart added up, and killed an idle actor or a long call.
-- [A2](bugs/A2-kills-redraw-inputs.md): three kills during one wait threw away a step's inputs, and its calls were applied twice.
+- [A2](bugs/A2-kills-redraw-inputs.md): three kills during one wait threw away a step's inputs, and its calls were applied twice. **Still open, in whole or in part.**
 - [A3](bugs/A3-four-of-five.md): four of five nodes were up with every record, and nothing was done.
 - [A4](bugs/A4-one-kill-counts-twice.md): one kill was counted several times.
 - [A5](bugs/A5-bad-call-fails-neighbours.md): one bad call failed every open call of a threaded or async actor.
 - [A6](bugs/A6-cancel-during-import.md): a cancel that arrived during an import broke later tasks.
-- [A7](bugs/A7-link-to-the-leader.md): one broken link stopped a driver for as long as it lasted. **Still open, in whole or in part.**
+- [A7](bugs/A7-link-to-the-leader.md): one broken link stopped a driver for as long as it lasted.
 - [C1](bugs/C1-uncopied-result.md): a large declared result had no copy, and could not always be made again. **Still open, in whole or in part.**
 - [C2](bugs/C2-ref-expires-in-a-worker.md): a ref or a handle expired while a worker still had it.
 - [C3](bugs/C3-child-submits-elsewhere.md): submissions from a `multiprocessing` child returned an ID and never ran.
@@ -78,7 +78,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C6](bugs/C6-one-tenant-to-a-process.md): a worker passed from one program or `runtime_env` to the next.
 - [C7](bugs/C7-one-order-for-a-caller.md): one caller's calls to an actor were reordered, or applied twice.
 - [C8](bugs/C8-generator-reuses-an-array.md): a generator with `num_returns=N` gave its last contents N times.
-- [C9](bugs/C9-array-changes-under-a-child.md): an array from the store changed under a forked child. **Still open, in whole or in part.**
+- [C9](bugs/C9-array-changes-under-a-child.md): an array from the store changed under a forked child.
 - [C10](bugs/C10-classes-are-merged.md): different classes got one ID.
 - [C11](bugs/C11-frozen-node.md): a worker that ended while its child process lived froze its node.
 - [C12](bugs/C12-dropped-actor-keeps-its-core.md): an actor whose handles were all dropped kept its core and its name. **Still open, in whole or in part.**
@@ -88,14 +88,25 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C16](bugs/C16-cancel-lost-in-finalizer.md): a cancellation that landed in a finalizer was lost for good.
 - [C17](bugs/C17-get-ignores-its-timeout.md): `get(timeout=)` ignored its timeout once the value counted as ready.
 - [C18](bugs/C18-abort-at-exit.md): the driver died of SIGABRT as it exited.
-- [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work.
+- [C19](bugs/C19-a-tasks-actors-outlive-their-program.md): actors that a task made outlived their program.
+- [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work. **Still open, in whole or in part.**
 - [F2](bugs/F2-imitations.md): the imitations lost writes and removed files.
-- [F3](bugs/F3-own-changes.md): a re-run met its own changes.
+- [F3](bugs/F3-own-changes.md): a re-run met its own changes. **Still open, in whole or in part.**
 - [F4](bugs/F4-anothers-answer.md): a replay was given the answer to another request.
-- [F5](bugs/F5-half-live.md): a replay was half recorded and half live.
-- [F6](bugs/F6-memory-maps.md): an update to an actor's memory map was applied twice.
+- [F5](bugs/F5-half-live.md): a replay was half recorded and half live. **Still open, in whole or in part.**
+- [F6](bugs/F6-memory-maps.md): an update to an actor's memory map was applied twice. **Still open, in whole or in part.**
 - [F7](bugs/F7-scratch-file.md): a scratch file killed its actor for good.
 - [F8](bugs/F8-files-in-memory.md): the small files that a task read piled up in the nodes' memory.
+- [F9](bugs/F9-safetensors-import.md): no worker could import safetensors.
+- [F10](bugs/F10-sqlite-in-a-replay.md): a replay ran its SQLite statements again.
+- [F11](bugs/F11-children-run-again.md): pipelines, asyncio's commands and a pool's work were run again. **Still open, in whole or in part.**
+- [F12](bugs/F12-other-clients.md): requests by httpx, aiohttp and bare sockets were sent again. **Still open, in whole or in part.**
+- [F13](bugs/F13-native-readers.md): a replay's native code read and wrote the present files. **Still open, in whole or in part.**
+- [F14](bugs/F14-draw-before-a-change.md): a replay drew another number than the one that it had written to a file.
+- [F15](bugs/F15-file-locks.md): the replay of a `FileLock` went another way.
+- [F16](bugs/F16-rows-drawn-ahead.md): `executemany` drew its rows ahead of running them.
+- [F17](bugs/F17-locks-dropped-by-a-sync.md): syncing a file dropped the process's locks on it.
+- [F18](bugs/F18-upload-read-whole.md): httpx read a body of unknown length whole before it sent it. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -107,25 +118,29 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G9](bugs/G9-group-that-fits.md): a placement group that fitted was never placed.
 - [G10](bugs/G10-pool-initialiser-runs-again.md): a `Pool`'s initialiser made its calls a second time after a node's death.
 - [G11](bugs/G11-subclass-of-a-library.md): an actor died with its node if its class inherited from one of Ray's libraries.
-- [G12](bugs/G12-working-dir-path.md): a `working_dir` had another path on the next machine.
-- [G13](bugs/G13-shutdown-hook-is-skipped.md): `__ray_shutdown__` was skipped if the last handle went during a recovery. **Still open, in whole or in part.**
+- [G12](bugs/G12-working-dir-path.md): a `working_dir` had another path on the next machine. **Still open, in whole or in part.**
+- [G13](bugs/G13-shutdown-hook-is-skipped.md): `__ray_shutdown__` was skipped if the last handle went during a recovery.
 - [G14](bugs/G14-gpu-actor-goes-on-from-other-weights.md): an actor with a GPU went on from other weights than it had acknowledged. **Still open, in whole or in part.**
-- [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change.
-- [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever.
+- [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
+- [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good.
-- [K4](bugs/K4-pickle-is-trusted.md): a pickle was trusted with no proof that it holds the whole state.
+- [K4](bugs/K4-pickle-is-trusted.md): a pickle was trusted with no proof that it holds the whole state. **Still open, in whole or in part.**
 - [K5](bugs/K5-pickle-changes-identity.md): even a pickle of plain data changed answers.
 - [K6](bugs/K6-frames-resumed-by-line.md): frames were resumed by line number, which is not where they were.
 - [K7](bugs/K7-pickling-harms-the-actor.md): pickling harmed the living actor.
 - [K8](bugs/K8-locals-emptied.md): the engine emptied the user's `locals()`.
 - [K9](bugs/K9-alarm-swallowed.md): the snapshot code swallowed what a signal handler raised.
+- [K10](bugs/K10-writer-known-by-its-id.md): an actor stopped taking images.
+- [K11](bugs/K11-actors-on-real-libraries.md): ordinary open files and connections kept an actor from having images.
+- [K12](bugs/K12-library-keeps-a-locked-file.md): an actor whose library keeps a locked file dies in its replay. **Still open, in whole or in part.**
+- [K13](bugs/K13-async-actor-on-a-socket.md): an actor whose overlapping calls read a socket dies in its replay. **Still open, in whole or in part.**
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
 - [L4](bugs/L4-kept-child-hid-an-error.md): a child that ran inside its parent blocked a `get` that should have raised.
 - [L5](bugs/L5-skipped-checkpoint.md): a checkpoint was skipped on a short disk, and one death then killed the actor.
-- [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock dies for good. **Still open, in whole or in part.**
-- [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore.
+- [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good. **Still open, in whole or in part.**
+- [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore. **Still open, in whole or in part.**
 - [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good.
 - [O1](bugs/O1-script-exit.md): a submitted script ended without Python's exit.
 - [O2](bugs/O2-interrupted-up.md): `upwell up` erased a cluster whose first `up` was interrupted.
@@ -133,30 +148,34 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O4](bugs/O4-suspended-job.md): a suspended Slurm job erased its own nodes.
 - [O5](bugs/O5-users-files.md): `upwell node --dir D` deleted the user's own files in D.
 - [O6](bugs/O6-dropped-output.md): `submit --wait` dropped output, and exited with 0.
-- [O7](bugs/O7-stop-job.md): `upwell stop JOB` left the job's work running.
+- [O7](bugs/O7-stop-job.md): `upwell stop JOB` left the job's work running. **Still open, in whole or in part.**
 - [O8](bugs/O8-drill-exact.md): the drill said "exact" of what it never compared.
-- [O9](bugs/O9-submitted-tune.md): a submitted Tune run ended when one node died.
+- [O9](bugs/O9-submitted-tune.md): a submitted Tune run ended when one node died. **Still open, in whole or in part.**
 - [O10](bugs/O10-drain-while-needed.md): a draining node exited just when it was needed.
-- [O11](bugs/O11-script-os-exit.md): a submitted script that ended with `os._exit(0)` was run four times, and failed.
+- [O11](bugs/O11-script-os-exit.md): a submitted script that ended with `os._exit(0)` was run four times, and failed. **Still open, in whole or in part.**
 - [O12](bugs/O12-slurm-restart.md): under Slurm a node that died was never started again.
 - [O13](bugs/O13-down-on-backup.md): `upwell down` on a backup ended the original.
-- [O14](bugs/O14-sized-init.md): `init(num_cpus=2)` passed over the running cluster without a word.
+- [O14](bugs/O14-sized-init.md): `init(num_cpus=2)` passed over the running cluster without a word. **Still open, in whole or in part.**
+- [O15](bugs/O15-stop-ends-service.md): `upwell stop JOB` ended the actors of a detached actor.
+- [O16](bugs/O16-output-of-a-crash.md): a submitted script that crashed lost its last output. **Still open, in whole or in part.**
+- [O17](bugs/O17-script-ends-by-signal.md): a submitted script that sent itself SIGTERM was run again. **Still open, in whole or in part.**
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
 - [R3](bugs/R3-result-of-another-call.md): a re-run was silently given the result of a different call. **Still open, in whole or in part.**
-- [R4](bugs/R4-seeds-ignored.md): seeds were ignored, and random numbers repeated.
+- [R4](bugs/R4-seeds-ignored.md): seeds were ignored, and random numbers repeated. **Still open, in whole or in part.**
 - [R5](bugs/R5-half-replayed-world.md): a re-run saw a world that was half replayed and half live.
-- [R6](bugs/R6-stand-ins-change-python.md): stand-ins changed correct Python, with no fault. **Still open, in whole or in part.**
+- [R6](bugs/R6-stand-ins-change-python.md): stand-ins changed correct Python, with no fault.
 - [R7](bugs/R7-lapsed-session.md): a lapsed exclusive session changed a reply that had been read.
 - [R8](bugs/R8-actor-dies-of-its-replay.md): an actor died for good when its replay differed.
 - [R9](bugs/R9-open-call-or-stream-ended.md): an open call or a generator that differed was ended. **Still open, in whole or in part.**
-- [R10](bugs/R10-retry-given-fatal-input.md): a task's only retry was fed the input that had killed it.
-- [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
-- [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
-- [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.
+- [R10](bugs/R10-retry-given-fatal-input.md): a task's only retry was fed the input that had killed it. **Still open, in whole or in part.**
+- [R11](bugs/R11-arguments-put-off-the-image.md): large arguments put off an actor's first image for ever.
+- [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
+- [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard. **Still open, in whole or in part.**
+- [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**
 - [S4](bugs/S4-anothers-folder.md): a node took over the folder of another user, or of another cluster.
 - [S5](bugs/S5-long-records.md): a task with 10,000 results of 30 kB stopped its shard for good.
-- [S6](bugs/S6-machine-never-returns.md): after a power cut, one machine that never returned stopped the cluster.
+- [S6](bugs/S6-machine-never-returns.md): after a power cut, one machine that never returned stopped the cluster. **Still open, in whole or in part.**
 - [S7](bugs/S7-hung-disk.md): one hung disk stopped the whole cluster.
 - [S8](bugs/S8-room-for-the-log.md): the log filled a disk that was not full, and the nodes could never start again.
 - [S9](bugs/S9-founders-folder.md): a founder that was given `--join` opened another folder.
@@ -164,19 +183,23 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S11](bugs/S11-nearly-full-disk.md): one nearly full disk failed tasks, though four others had room.
 - [S12](bugs/S12-long-replies.md): a call with 18,000 small arguments killed every worker that got it.
 - [S13](bugs/S13-dropped-small-values.md): dropping small values freed no room.
-- [S14](bugs/S14-very-many-refs.md): a wait for three million refs, or their release, got node after node declared dead.
+- [S14](bugs/S14-very-many-refs.md): a wait for three million refs, or their release, got node after node declared dead. **Still open, in whole or in part.**
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.
 - [U3](bugs/U3-monotonic-clocks-disagree.md): after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs. **Still open, in whole or in part.**
 - [U4](bugs/U4-read-reply-lost.md): a reply that had been read became `ObjectLostError`.
-- [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead.
+- [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead. **Still open, in whole or in part.**
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
 - [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out.
+- [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image.
+- [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.
+- [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done. **Still open, in whole or in part.**
 - [X1](bugs/X1-working-directory.md): files in the working directory were run as code.
 - [X2](bugs/X2-strangers-key.md): `upwell node` took a stranger's key, folder and links.
 - [X3](bugs/X3-temporary-names.md): paths with known names in the temporary folder were trusted.
-- [X4](bugs/X4-socket-flood.md): a local user with no key froze a node through its Unix socket.
+- [X4](bugs/X4-socket-flood.md): a local user with no key froze a node through its Unix socket. **Still open, in whole or in part.**
 - [X5](bugs/X5-hello-flood.md): TLS hellos with no key kept a real node from joining.
-- [X6](bugs/X6-probe-flood.md): a stranger made a healthy node fail its liveness probe.
+- [X6](bugs/X6-probe-flood.md): a stranger made a healthy node fail its liveness probe. **Still open, in whole or in part.**
 - [X7](bugs/X7-dashboard-token.md): the dashboard's token was on a command line.
 - [X8](bugs/X8-saved-recording.md): `upwell replay --save` wrote secrets for all to read.
+- [X9](bugs/X9-replay-in-shared-folder.md): `upwell replay` ran another user's files.

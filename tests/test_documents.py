@@ -73,3 +73,15 @@ def test_the_messages_that_troubleshooting_lists_are_in_the_source():
     phrases = [part.strip() for cell in cells for message in re.findall("`(.*?)`", cell) for part in message.split("…")]
     assert phrases
     assert [phrase for phrase in phrases if phrase not in source] == []
+
+
+def test_every_open_bug_is_a_known_issue_and_every_bug_is_in_the_journal():
+    programs = ROOT.glob("tests/bugs/*/[!_]*.py")
+    headings = [re.match(r"# Bug (\w+): (\w+)", program.read_text()).groups() for program in programs]
+    issues = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    shown = {bug for cell in re.findall(r"^\| (\w\d.*?) \|", issues, re.MULTILINE) for bug in cell.split(", ")}
+    assert {bug for bug in shown if not bug.endswith("*")} == {bug for bug, state in headings if state == "open"}
+    index = (ROOT / "journal/README.md").read_text()
+    stories = [path.name for path in ROOT.glob("journal/bugs/*.md")]
+    assert [name for name in stories if f"(bugs/{name})" not in index] == []
+    assert {bug for bug, _ in headings} <= {name.split("-")[0] for name in stories}

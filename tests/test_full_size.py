@@ -40,3 +40,10 @@ def test_the_hosts_take_their_steps_together_and_every_ordinary_task_is_counted(
         take("down")
     up, rate, _ = map(json.loads, (tmp_path / "steps.jsonl").read_text().splitlines())
     assert (up["whole"], rate["fleet"]["right"], rate["share_logged"]) == (True, True, 1)
+
+
+@pytest.mark.xfail(reason="The run at full size is a known issue", strict=True)
+def test_a_run_on_2000_nodes_is_on_record_with_every_answer_right():
+    reports = (ROOT / "benchmarks/results/full_size").glob("*.jsonl")
+    steps = [json.loads(line) for report in reports for line in report.read_text().splitlines()]
+    assert any(step["nodes"] >= 2000 and step.get("victims") and step["training"]["right"] for step in steps)
