@@ -9,6 +9,10 @@ A task that submitted jobs by `asyncio.create_subprocess_shell` submitted them t
 A piece of a pool's work is logged with its result if it wrote to a file, ran a command or sent a request, which an audit hook tells (`_worker/inputs/pools.py`).
 Any other piece is run again, since later ones may need what it left in its process.
 
+**Two holes in that fix.** A piece that changed a file and then raised was run again, and so was a pipeline whose source had failed or met a closed pipe, as in `yes | head`,
+if nobody waited for that. Now the error is logged like a result, and the source's stand-in ends as it did.
+The tests are `test_a_piece_that_has_changed_a_file_and_then_failed_is_not_run_again` and `test_a_pipeline_is_run_once_though_its_source_has_failed_unseen`.
+
 **Tests.** `test_pipelines_and_the_commands_of_asyncio_are_run_once`, `test_what_a_pool_of_processes_has_changed_is_not_changed_again`, and `piped_commands` in `chaos/ordinary`.
 
 **Cost.** A save for each such command or piece. The end of a pipeline waits up to 0.2 s for a child that nobody has waited for.

@@ -631,3 +631,31 @@ def test_httpx_begins_to_send_a_long_body_before_it_has_ended(testbed):
         return len(sizes)
 
     assert upwell.get(upload.remote()) < 100
+
+
+def test_a_piece_that_has_changed_a_file_and_then_failed_is_not_run_again(testbed, folder):
+    def work():
+        command = f"echo once >> {folder}/lines; exit 3"
+        with multiprocessing.get_context("fork").Pool(1) as pool, pytest.raises(subprocess.SubprocessError) as caught:
+            pool.apply(subprocess.check_call, [["sh", "-c", command]])
+        with concurrent.futures.ProcessPoolExecutor(1) as executor:
+            error = executor.submit(subprocess.check_call, ["sh", "-c", command]).exception()
+        return caught.value.returncode, error.returncode
+
+    assert once(testbed, work) == (3, 3)
+    assert (folder / "lines").read_text() == "once\nonce\n"
+
+
+@pytest.mark.parametrize(("source", "status"), [("exec yes", -13), ("echo y; exit 3", 3)])
+def test_a_pipeline_is_run_once_though_its_source_has_failed_unseen(testbed, folder, source, status):
+    def program(sink):
+        first = subprocess.Popen(source, shell=True, stdout=subprocess.PIPE)
+        last = subprocess.Popen(f"head -1 >> {folder}/lines", shell=True, stdin=first.stdout)
+        first.stdout.close()
+        sink.add.remote(last.wait())
+        while not upwell.get(sink.has_opened.remote()):
+            time.sleep(0.05)
+        return first.wait()
+
+    assert run_through_a_death(testbed, 1, program) == (status, [0])
+    assert (folder / "lines").read_text() == "y\n"

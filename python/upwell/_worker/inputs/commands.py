@@ -10,8 +10,10 @@ import contextlib
 import functools
 import inspect
 import io
+import itertools
 import os
 import re
+import signal
 import time
 import weakref
 import zlib
@@ -30,7 +32,7 @@ _READS = "read", "read1", "readline", "readlines", "peek"
 _IDLER = "/bin/sh", "-c", "exec cat > /dev/null"
 """Stands in for a process that is not started again, so that there are pipes and a PID."""
 
-_ECHO = "cat /dev/fd/{} & cat /dev/fd/{} >&2 & cat > /dev/null; wait; exit {}"
+_ECHO = "cat /dev/fd/{} & cat /dev/fd/{} >&2 & cat > /dev/null; wait; {}"
 """For asyncio, which reads the pipes and waits for the process by itself."""
 _MAX_ECHO_BYTES = 64 << 20
 _FEEDER_EXIT_S, _TICK_S = 0.2, 0.001
@@ -296,23 +298,28 @@ class _Child:
             return
         if any(it.is_exposed or not all(pipe.is_spent() for pipe in it.pipes) for it in members):
             return
-        if all(it.has_exited or it._has_succeeded() for it in members):
+        statuses = list(itertools.takewhile(lambda it: it is not None, (it._unseen_status() for it in members)))
+        if len(statuses) == len(members):
             with unrecorded():
                 traces = [it._watch.end() for it in members]
             changed = [each for trace in traces for each in trace.changed]
-            for member, trace in zip(members, traces, strict=True):
+            for member, trace, status in zip(members, traces, statuses, strict=True):
                 member._has_ended = True
-                record(member.token, trace._replace(changed=changed))
+                record(member.token, trace._replace(changed=changed, echo=(b"", b"", status) if status else None))
             outside.save()
 
-    def _has_succeeded(self) -> bool:
-        """For one that nobody has waited for, though its reader has ended. An idler would succeed too."""
+    def _unseen_status(self) -> int | None:
+        """What its idler must end with, if nobody has waited for it. None if it is running, or has been killed."""
+        if self.has_exited:
+            return 0
         with unrecorded(), contextlib.suppress(ChildProcessError):
             for _ in range(int(_FEEDER_EXIT_S / _TICK_S)):
                 if ending := os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-                    return ending.si_status == 0
+                    if ending.si_code == os.CLD_EXITED:
+                        return ending.si_status
+                    return -ending.si_status if ending.si_status == signal.SIGPIPE else None
                 time.sleep(_TICK_S)
-        return False
+        return None
 
     def end_for_asyncio(self, status: int) -> None:
         assert self.received
@@ -345,7 +352,8 @@ def _start_idler(start: Callable[..., None], options: dict[str, Any], echo: Any)
             file.write(output)
             file.flush()
         numbers = [file.fileno() for file in files]
-        start((*_IDLER[:2], _ECHO.format(*numbers, echo[2])) if echo else _IDLER, pass_fds=numbers, **given)
+        ending = echo and (f"exit {echo[2]}" if echo[2] >= 0 else f"kill {echo[2]} $$")
+        start((*_IDLER[:2], _ECHO.format(*numbers, ending)) if echo else _IDLER, pass_fds=numbers, **given)
 
 
 def _adapt_transports(module: Any) -> None:

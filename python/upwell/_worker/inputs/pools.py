@@ -5,6 +5,7 @@ Any other is run again, since it may have changed its process, which has died.
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import os
 import pickle
@@ -23,6 +24,8 @@ _ELSEWHERE = "subprocess.Popen", "os.system", "http.client.send"
 _NO_FILES = "/dev/null", "/__pycache__", "/.cache/", ":memory:"
 _SITE = site_of("piece")
 _MAX_STEPS = 1024
+_NOTE = "_upwell_note"
+"""An attribute of a piece's error, which logs that as it is received."""
 
 _lately: dict[bytes, Any] = {}
 """A branch of each step that has used a pool."""
@@ -38,23 +41,27 @@ def install() -> None:
 def _wrap(branch: Any, function: Any) -> Any:
     """Each piece has a branch of its own, since the pool's threads hand it out and take its result."""
     if past := branches.run_as(branch, lambda: (it := Request(_SITE)).is_logged and it.outcome()):
-        result, changed = past
+        result, has_failed, changed = past
         if not all(path and disks.is_lost(path, disk) for path, disk in changed):
-            return functools.partial(_give, result)
+            return functools.partial(_fail if has_failed else _give, result)
     _lately[branch.step] = branch
     for step in list(_lately)[:-_MAX_STEPS]:
         _lately.pop(step, None)
     return functools.partial(_watch, (branch.step, branch.id), function)
 
 
-def _log(result: bytes, paths: list[str]) -> None:
+def _log(result: bytes, has_failed: bool, paths: list[str]) -> None:
     if Recorder.is_recording():
-        Request(_SITE).end((result, [(path, disks.disk_of(path) if path else ()) for path in paths]))
+        Request(_SITE).end((result, has_failed, [(path, disks.disk_of(path) if path else ()) for path in paths]))
         outside.save()
 
 
 def _give(result: bytes, /, *_args: Any, **_keywords: Any) -> Any:
     return _Pickled(pickle.loads, result)
+
+
+def _fail(error: bytes, /, *_args: Any, **_keywords: Any) -> Any:
+    raise pickle.loads(error)
 
 
 class _Pickled:
@@ -74,15 +81,24 @@ def _watch(name: tuple[bytes, int], function: Any, /, *args: Any, **keywords: An
     _changed = changed
     try:
         result = function(*args, **keywords)
+    except Exception as error:
+        _changed = None
+        vars(error).pop(_NOTE, None)
+        with contextlib.suppress(Exception):  # The pool reports an error that cannot be pickled.
+            if changed:
+                vars(error)[_NOTE] = _Pickled(_note, *name, _settle(error, changed), True, sorted(changed))
+        raise
     finally:
         _changed = None
-    if not changed:
-        return result
+    return _Pickled(_arrive, *name, _settle(result, changed), sorted(changed)) if changed else result
+
+
+def _settle(outcome: Any, changed: set[str]) -> bytes:
     from multiprocessing.reduction import ForkingPickler
 
     for path in changed | set(map(os.path.dirname, changed)):
         disks.flush(path)
-    return _Pickled(_arrive, *name, bytes(ForkingPickler.dumps(result)), sorted(changed))
+    return bytes(ForkingPickler.dumps(outcome))
 
 
 @functools.cache
@@ -101,10 +117,14 @@ def _listen() -> None:
 
 
 def _arrive(step: bytes, number: int, result: bytes, paths: list[str]) -> Any:
+    _note(step, number, result, False, paths)
+    return pickle.loads(result)
+
+
+def _note(step: bytes, number: int, result: bytes, has_failed: bool, paths: list[str]) -> None:
     # A result that holds a descriptor or shared memory can be received only once.
     if (branch := _lately.get(step)) and b"multiprocessing" not in result:
-        branches.run_as(branch.sibling(number), _log, result, paths)
-    return pickle.loads(result)
+        branches.run_as(branch.sibling(number), _log, result, has_failed, paths)
 
 
 def _adapt_pools(module: Any) -> None:
