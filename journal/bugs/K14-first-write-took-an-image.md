@@ -10,3 +10,6 @@ took 93 whole images, 880 MB, none of which waited for a turn.
 **Tests.** `test_a_call_that_writes_a_file_needs_no_snapshot`.
 
 **Cost.** None.
+
+**Afterwards.** In one undeclared run with a death, at a load of 24 to 62, all simulators were stepping after 4.7 s where it had been over 100 s, and every answer was right. But the death stalled one for
+all of the 15 s that were left, so that [cost of images](K4-pickle-is-trusted.md) remains. Declared, before this fix, all three runs were right and the stall was 9.9 s.
