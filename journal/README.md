@@ -98,7 +98,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F7](bugs/F7-scratch-file.md): a scratch file killed its actor for good.
 - [F8](bugs/F8-files-in-memory.md): the small files that a task read piled up in the nodes' memory.
 - [F9](bugs/F9-safetensors-import.md): no worker could import safetensors.
-- [F10](bugs/F10-sqlite-in-a-replay.md): a replay ran its SQLite statements again.
+- [F10](bugs/F10-sqlite-in-a-replay.md): a replay ran its SQLite statements again. **Still open, in whole or in part.**
 - [F11](bugs/F11-children-run-again.md): pipelines, asyncio's commands and a pool's work were run again. **Still open, in whole or in part.**
 - [F12](bugs/F12-other-clients.md): requests by httpx, aiohttp and bare sockets were sent again. **Still open, in whole or in part.**
 - [F13](bugs/F13-native-readers.md): a replay's native code read and wrote the present files. **Still open, in whole or in part.**
@@ -134,6 +134,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K11](bugs/K11-actors-on-real-libraries.md): ordinary open files and connections kept an actor from having images.
 - [K12](bugs/K12-library-keeps-a-locked-file.md): an actor whose library keeps a locked file dies in its replay. **Still open, in whole or in part.**
 - [K13](bugs/K13-async-actor-on-a-socket.md): an actor whose overlapping calls read a socket dies in its replay. **Still open, in whole or in part.**
+- [K14](bugs/K14-first-write-took-an-image.md): an actor's first write to a file made its reply wait for an image.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
