@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F16](bugs/F16-rows-drawn-ahead.md): `executemany` drew its rows ahead of running them.
 - [F17](bugs/F17-locks-dropped-by-a-sync.md): syncing a file dropped the process's locks on it.
 - [F18](bugs/F18-upload-read-whole.md): httpx read a body of unknown length whole before it sent it. **Still open, in whole or in part.**
+- [F19](bugs/F19-removed-file-came-back.md): a file that was open in a checkpoint came back after it had been removed or renamed. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.

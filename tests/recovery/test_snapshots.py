@@ -622,3 +622,38 @@ def test_a_call_that_writes_a_file_needs_no_snapshot(idle_testbed, tmp_path):
     logger = Logger.remote()
     upwell.get(logger.log.remote())
     assert idle_testbed.listed("Logger")[0]["restores_from"] == "constructor"
+
+
+@pytest.mark.parametrize("ending", ["remove", "rename", "rmtree"])
+def test_a_file_that_was_open_in_a_savepoint_does_not_come_back_once_it_is_gone(testbed, tmp_path, ending):
+    out = tmp_path / "out"
+
+    def await_file(name):
+        while not (tmp_path / name).exists():
+            upwell.get(upwell.put(time.sleep(0.02)))
+
+    @upwell.remote(runtime_env=NOT_YET)
+    def publish():
+        (out / "work").mkdir(parents=True)
+        with open(part := out / "work/part", "w") as file:
+            file.write("whole")
+            sign(tmp_path)
+            await_file("go")
+            os.environ.update(NOT_YET["env_vars"])
+        if ending == "rename":
+            part.rename(out / "final")
+        else:
+            part.unlink() if ending == "remove" else shutil.rmtree(part.parent)
+        (tmp_path / "published").touch()
+        await_file("stop")
+
+    result = publish.remote()
+    until(lambda: any(row["has_savepoint"] for row in testbed.listed("publish")))
+    (tmp_path / "go").touch()
+    until((tmp_path / "published").exists)
+    left = sorted(out.rglob("*"))
+    testbed.kill_node_of("publish")
+    (tmp_path / "stop").touch()
+    upwell.get(result)
+    assert sorted(out.rglob("*")) == left
+    assert beginnings(tmp_path) == 1

@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 from upwell._native import address_of, digest
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints import contents
-from upwell._worker.inputs import handles, maps
+from upwell._worker.inputs import disks, handles, maps
 
 BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
 _MAX_COMPARED_BYTES = 32 << 20
@@ -96,6 +96,7 @@ def _reopen(
 ) -> io.FileIO:
     is_only_written = flags & os.O_ACCMODE == os.O_WRONLY
     if is_only_written:  # As a log is. Its reader may not mind which machine has which part.
+        disks.note_put_back(disks.absent(os.path.realpath(path)))
         os.makedirs(os.path.dirname(path), exist_ok=True)
     flags |= os.O_CREAT if is_only_written else 0
     file = io.FileIO(contents.reopen(path, read, flags) if read else os.open(path, flags, 0o666), mode)

@@ -97,6 +97,8 @@ class _Change:
             disks.note_creation(self._path, done.token, is_logged=request.is_logged)
         if request.is_logged:
             self._make_if_lost(done.disk)
+            if self._removed:
+                disks.take_away(self._removed)
         if self._removed:
             disks.forget(self._removed)
             target = outside.path_of(done.value) if self._name == "move" else self._path

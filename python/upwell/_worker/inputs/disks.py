@@ -32,6 +32,7 @@ is_guarded = False
 _creations: dict[str, tuple[int, bool]] = {}
 """By path, the site at which its removal is to be noted, and whether it is temporary."""
 _remade: set[str] = set()
+_put_back: set[str] = set()
 
 
 def disk_of(path: str) -> Disk:
@@ -150,6 +151,30 @@ def _descriptor_of(path: str) -> int | None:
     return None
 
 
-def forget_machine() -> None:
-    """For a process that has been restored from an image."""
+def note_restore(put_back: list[str]) -> None:
+    """For a process that has been restored from an image, which had to make these files and folders."""
     _disk.cache_clear()
+    _put_back.clear()
+    note_put_back(put_back)
+
+
+def absent(path: str) -> list[str]:
+    """What must be made for it to exist."""
+    return [] if exists(path) else [*missing_folders(path), path]
+
+
+def note_put_back(paths: list[str]) -> None:
+    _put_back.update(paths)
+
+
+def take_away(path: str) -> None:
+    """A replay has come to its logged removal. What the restore put back there had gone by it."""
+    if not _put_back:
+        return
+    with unrecorded():
+        folder, name = os.path.split(os.path.normpath(path))
+        within = [each for each in _put_back.copy() if _is_within(each, [os.path.join(os.path.realpath(folder), name)])]
+        _put_back.difference_update(within)
+        for each in sorted(within, reverse=True):
+            with contextlib.suppress(OSError):
+                os.rmdir(each) if _is_folder(each) else os.remove(each)

@@ -37,6 +37,7 @@ class _Note(NamedTuple):
     session: bytes
     variables: dict[str, str]
     past_turns: list[_Turns]
+    put_back: list[str]
 
 
 def is_image(checkpoint: Any) -> bool:
@@ -58,7 +59,8 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
                 raise _errors.exception_of(base)
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
             handover, descriptors = capturer.hand_over()
-            note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past])
+            put_back = [each for path in header.outputs for each in disks.absent(path)]
+            note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past], put_back)
             try:
                 _native.restore_image([*changes, *base[2]], note=pickle.dumps(note), pass_fds=descriptors)
             except _native.ImageRefused as refusal:
@@ -87,7 +89,7 @@ def come_back(
         note: _Note = pickle.loads(resumed.note)
         capturer.take_over(note.session, resumed.fds)
         os.environ.update(note.variables)
-        disks.forget_machine()
+        disks.note_restore(note.put_back)
         timeline, cpu_ns = clocks
         _native.continue_cpu_clocks(*cpu_ns)
         if timeline:

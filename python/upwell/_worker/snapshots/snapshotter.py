@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import _thread
 import contextlib
+import fcntl
 import math
 import os
 import re
@@ -341,7 +342,16 @@ def _subject(run: Run | None) -> str:
 def _header(subject: str) -> Header:
     program = attached().program
     packages = filter(None, [program.environment.working_dir, *program.environment.modules])
-    return Header(subject, program.job, [(package.digest, package.archive._id) for package in packages])
+    return Header(subject, program.job, [(package.digest, package.archive._id) for package in packages], _outputs())
+
+
+def _outputs() -> list[str]:
+    paths = [os.readlink("/proc/self/cwd")]
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
+                paths.append(os.readlink(f"/proc/self/fd/{descriptor}"))
+    return [path for path in paths if os.path.isabs(path)]
 
 
 def _standard_streams() -> dict[int, Any]:

@@ -1,0 +1,16 @@
+# F19: a file that was open in a checkpoint came back after it had been removed or renamed
+
+**How it showed.** `scratch_folder_loop` in `make ordinary` failed once, silently: after a node's death its folder had one file too many.
+
+**Cause.** A restore makes an output that is missing, since that may have been on a lost disk. But the job may itself have removed or renamed it since. That change is in the log, so the replay did not make it again.
+
+**Fix.** A restore notes the files and folders that it had to make. When the replay comes to a logged removal or move of one, it takes that away (`disks.take_away`).
+
+**Test.** `test_a_file_that_was_open_in_a_savepoint_does_not_come_back_once_it_is_gone` in `tests/recovery/test_snapshots.py`. The same line for pickles has no test of its own.
+
+**Cost.** An image's header lists the paths of its outputs.
+
+## Still open
+
+A replay that is killed between making such a file, or a scratch file, and removing it leaves it for good (`tests/bugs/files/interrupted_replay_leaves_scratch_file.py`).
+The next replay cannot tell it from a later file of that name. What is left to try is to log which files a replay has made, before it makes them.
