@@ -1,1 +1,34 @@
 # What the fixes cost
+
+The bugs in [the index](README.md#bugs) were fixed between `d39d859` and `6bd9f41`, and wherever being right cost speed, speed was paid.
+This is [the main job](../benchmarks/training/README.md) on both, in turn and three times each, on four nodes that shared one quiet machine of 32 cores.
+A cell is the median, with the range in brackets. Every answer was right.
+
+```sh
+python -m benchmarks.training --seconds 15 --seed 1 [--declared | --kill other]
+```
+
+| | `d39d859` | `6bd9f41` |
+|---|---|---|
+| Ordinary code: useful utilisation | 59.2% (58.0–61.1) | 52.8% (51.6–54.2) |
+| Task p99, ms | 7.1 (6.6–8.7) | 8.7 (7.7–9.5) |
+| Actor call p99, ms | 6.5 (5.7–10.4) | 11.0 (9.7–11.7) |
+| Declared code: useful utilisation | 73.1% (72.6–73.8) | 59.1% (58.6–60.0) |
+| Task p99, ms | 4.3 (4.0–5.0) | 6.2 (6.1–6.5) |
+| Actor call p99, ms | 4.1 (3.8–5.1) | 8.5 (8.0–8.9) |
+| Ordinary code, when a node dies: work lost, s | 0.10 (0.10–0.14) | 0.19 (0.17–0.21) |
+| The longest that a simulator stood still, s | 1.8 (1.6–2.1) | 5.2 (3.0–6.3) |
+
+The shares of each fix were not measured apart. Declared code has lost [exclusive sessions](bugs/R7-lapsed-session.md) and [kept children](bugs/C5-one-task-to-a-process.md).
+Images, which are now the default checkpoint, are larger and so rarer than pickles were, which makes a replay longer.
+
+Costs that this job does not show:
+
+- On links of 100 Mbit/s a death stalled a simulator for 10 s in declared code, and for 15 s or more in ordinary code, where it was 5 to 6 s. That was on a busy machine.
+- An actor's image takes about 8 MB on each of three disks.
+- [A change to a file](bugs/F1-changes-made-again.md) waits for two saves, and so does [a commit in SQLite](bugs/F10-sqlite-in-a-replay.md).
+- [An actor with a GPU](bugs/G14-gpu-actor-goes-on-from-other-weights.md) is saved with every reply.
+- [A blocked task](bugs/C5-one-task-to-a-process.md) takes a process.
+- The formats have changed. A cluster's folder from `d39d859` is refused with an error, and left as it is.
+
+Each bug's own file has the rest, and says where a cost was not measured.
