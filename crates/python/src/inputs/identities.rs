@@ -29,7 +29,7 @@ struct Originals {
     hash_by_address: ffi::hashfunc,
     free_block: Free,
     set_class: ffi::setter,
-    /// The addresses of the functions and classes that there were. A newer one that is given such an address goes by that too.
+    /// The addresses of the functions and classes that there were. They are never freed, so no newer one has such an address.
     older: Set<usize>,
 }
 
@@ -54,7 +54,7 @@ pub fn number_plain_objects(py: Python, older: Vec<Bound<PyAny>>) -> PyResult<()
         else {
             return Ok(());
         };
-        let addresses = older.iter().map(|it| it.as_ptr() as usize).collect();
+        let addresses = older.iter().map(|it| it.clone().into_ptr() as usize).collect();
         if ORIGINALS.set(Originals { hash_by_address, free_block, set_class, older: addresses }).is_err() {
             return Ok(());
         }
