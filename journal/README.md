@@ -66,7 +66,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [A1](bugs/A1-crashes-add-up.md): crashes that were far apart added up, and killed an idle actor or a long call.
 - [A2](bugs/A2-kills-redraw-inputs.md): three kills during one wait threw away a step's inputs, and its calls were applied twice. **Still open, in whole or in part.**
 - [A3](bugs/A3-four-of-five.md): four of five nodes were up with every record, and nothing was done.
-- [A4](bugs/A4-one-kill-counts-twice.md): one kill was counted several times.
+- [A4](bugs/A4-one-kill-counts-twice.md): one kill was counted several times. **Still open, in whole or in part.**
 - [A5](bugs/A5-bad-call-fails-neighbours.md): one bad call failed every open call of a threaded or async actor.
 - [A6](bugs/A6-cancel-during-import.md): a cancel that arrived during an import broke later tasks.
 - [A7](bugs/A7-link-to-the-leader.md): one broken link stopped a driver for as long as it lasted.
