@@ -16,3 +16,8 @@ After one node's death every call raised `ActorDiedError`, and the acknowledged 
 
 **Found later.** `actor_with_set_of_callbacks_dies.py` failed in 12 runs of 36. The worker's older functions are known by their addresses, and one that was freed left its address to a
 newer one, which was then not numbered. The older ones are now kept alive, and it passed 48 runs of 48.
+
+## Still open
+
+An actor whose reply rests on something unrecorded, such as a C library's entropy or a read inside `unrecorded`, still dies for good when it is replayed
+(`actor_replying_with_native_entropy_dies.py`). `checkpoint="every_call"` avoids it. What is left to try is to checkpoint with its reply any call that has made such a read.
