@@ -11,8 +11,10 @@ what has begun. The guard that waited for a newly forked worker is gone, and the
 
 **Cost.** The request `Op::Begin` is new: one more write for each task that is not in a bundle, and for each call of a threaded or async actor. It is not logged.
 
-## Still open
+## Workers that are killed one after another
 
-Workers that are killed one after another, over some tenths of a second, still cost a task several retries: each retry begins on a warm worker whose turn has yet to come
-(`tests/bugs/retries/slow_kill_uses_up_all_retries.py`). That is the likely cause of [the one broken run](../../docs/audit.md#the-promise-check) on `6bd9f41`, where two such sweeps were charged as four deaths.
-No fix has been tried. What is left to try is to give the retry of a killed task only a worker that was forked after the death.
+Over some tenths of a second, that still cost a task or an actor several retries, since each retry began on a worker whose turn had yet to come.
+It is the likely cause of [the broken run](../../docs/audit.md#the-promise-check) on `6bd9f41`, where two such sweeps were charged as four deaths.
+
+A job whose worker has died now gets only a worker that was asked for afterwards (`scheduler/src/pool.rs`), and so is on no earlier list. What is charged has
+not changed, so `max_retries` ends a task that is always killed just as soon. The test is `slow_kill_uses_up_all_retries.py`. It costs each retry a fork.

@@ -20,7 +20,8 @@ pub struct Pool {
     idle: VecDeque<SessionId>,
     /// Those that were replaced, and are to be stopped.
     replaced: Vec<SessionId>,
-    starting: BTreeMap<Variables, usize>,
+    /// When each was asked for, in order.
+    starting: BTreeMap<Variables, VecDeque<Time>>,
     /// How many jobs have found no worker since the last [`Pool::poll_starts`].
     wanted: BTreeMap<Variables, usize>,
 }
@@ -29,6 +30,8 @@ struct Worker {
     variables: Variables,
     /// `None` if it has run nothing.
     tenant: Option<Tenant>,
+    /// It was forked after this.
+    asked_at: Time,
     idle_since: Time,
 }
 
@@ -39,9 +42,9 @@ impl Pool {
     }
 
     pub fn add(&mut self, now: Time, session: SessionId, variables: Variables) {
-        self.starting.entry(variables).and_modify(|count| *count -= 1);
-        self.starting.retain(|_, count| *count > 0);
-        self.workers.insert(session, Worker { variables, tenant: None, idle_since: now });
+        let asked_at = self.starting.get_mut(&variables).and_then(VecDeque::pop_front).unwrap_or_default();
+        self.starting.retain(|_, asked| !asked.is_empty());
+        self.workers.insert(session, Worker { variables, tenant: None, asked_at, idle_since: now });
         self.idle.push_front(session);
     }
 
@@ -56,9 +59,9 @@ impl Pool {
         unused.enumerate().filter(move |(_, worker)| worker.variables == variables).map(|(place, _)| place)
     }
 
-    /// The one that has waited longest. If there is none, one is started.
-    fn take_unused(&mut self, variables: Variables) -> Option<SessionId> {
-        let place = self.unused(variables).last();
+    /// The one that has waited longest, of those that were forked after `since`. If there is none, one is started.
+    fn take_unused(&mut self, variables: Variables, since: Time) -> Option<SessionId> {
+        let place = self.unused(variables).filter(|place| self.workers[&self.idle[*place]].asked_at >= since).last();
         if place.is_none() {
             *self.wanted.entry(variables).or_default() += 1;
         }
@@ -72,8 +75,8 @@ impl Pool {
     }
 
     /// An unused one, which becomes the tenant's.
-    pub fn claim_cold(&mut self, tenant: Tenant) -> Option<SessionId> {
-        let session = self.take_unused(tenant.variables)?;
+    pub fn claim_cold(&mut self, tenant: Tenant, since: Time) -> Option<SessionId> {
+        let session = self.take_unused(tenant.variables, since)?;
         self.workers.entry(session).and_modify(|worker| worker.tenant = Some(tenant));
         let coldest = self.idle.iter().position(|session| self.workers[session].tenant.is_some());
         if let Some(place) = coldest.filter(|place| self.idle.len() - place > self.warm + MAX_EXTRA_IDLE) {
@@ -85,8 +88,8 @@ impl Pool {
     }
 
     /// A worker that has run nothing, which leaves the pool.
-    pub fn claim_unused(&mut self, variables: Variables) -> Option<SessionId> {
-        self.take_unused(variables).inspect(|session| _ = self.workers.remove(session))
+    pub fn claim_unused(&mut self, variables: Variables, since: Time) -> Option<SessionId> {
+        self.take_unused(variables, since).inspect(|session| _ = self.workers.remove(session))
     }
 
     pub fn finish(&mut self, now: Time, session: SessionId) {
@@ -97,16 +100,16 @@ impl Pool {
     }
 
     /// The workers to start now. Every job that lacks one must have tried to claim one since the last call.
-    pub fn poll_starts(&mut self) -> Vec<Variables> {
+    pub fn poll_starts(&mut self, now: Time) -> Vec<Variables> {
         let plain = Variables::default();
         let spare = if self.warm == 0 { 0 } else { SPARE_PROCESSES }.saturating_sub(self.unused(plain).count());
         let lacking =
             (self.wanted.remove(&plain).unwrap_or(0) + spare).max(self.warm.saturating_sub(self.workers.len()));
         let mut starts = Vec::new();
         for (variables, lacking) in std::mem::take(&mut self.wanted).into_iter().chain([(plain, lacking)]) {
-            let starting = self.starting.get(&variables).copied().unwrap_or(0);
+            let starting = self.starting.get(&variables).map_or(0, VecDeque::len);
             if lacking > starting {
-                self.starting.insert(variables, lacking);
+                self.starting.entry(variables).or_default().resize(lacking, now);
                 starts.resize(starts.len() + lacking - starting, variables);
             }
         }
@@ -152,8 +155,8 @@ mod tests {
     /// Starts workers as the pool asks, until the tenant has one.
     fn claim(pool: &mut Pool, forked: &mut u64, tenant: Tenant) -> SessionId {
         loop {
-            let claimed = pool.claim_warm(tenant).or_else(|| pool.claim_cold(tenant));
-            for variables in pool.poll_starts() {
+            let claimed = pool.claim_warm(tenant).or_else(|| pool.claim_cold(tenant, Time(0)));
+            for variables in pool.poll_starts(Time(0)) {
                 *forked += 1;
                 pool.add(Time(0), SessionId(*forked), variables);
             }
@@ -176,7 +179,7 @@ mod tests {
         let first = claim(&mut pool, &mut forked, tenant(1));
         pool.finish(Time(0), first);
         assert_ne!(claim(&mut pool, &mut forked, tenant(2)), first);
-        assert!(std::iter::from_fn(|| pool.claim_unused(PLAIN)).all(|session| session != first));
+        assert!(std::iter::from_fn(|| pool.claim_unused(PLAIN, Time(0))).all(|session| session != first));
         assert_eq!(claim(&mut pool, &mut forked, tenant(1)), first);
     }
 
@@ -184,10 +187,22 @@ mod tests {
     fn a_job_with_variables_gets_a_worker_that_was_started_with_them() {
         let (mut pool, variables) = (Pool::new(4), Variables(7));
         (0..4).for_each(|session| pool.add(Time(0), SessionId(session), PLAIN));
-        assert_eq!((pool.claim_unused(variables), pool.poll_starts()), (None, vec![variables]));
-        assert_eq!((pool.claim_unused(variables), pool.poll_starts()), (None, vec![]));
+        assert_eq!((pool.claim_unused(variables, Time(0)), pool.poll_starts(Time(0))), (None, vec![variables]));
+        assert_eq!((pool.claim_unused(variables, Time(0)), pool.poll_starts(Time(0))), (None, vec![]));
         pool.add(Time(0), SessionId(4), variables);
-        assert_eq!(pool.claim_unused(variables), Some(SessionId(4)));
+        assert_eq!(pool.claim_unused(variables, Time(0)), Some(SessionId(4)));
+    }
+
+    #[test]
+    fn a_worker_that_was_on_its_way_is_not_new() {
+        let mut pool = Pool::new(1);
+        assert_eq!(pool.poll_starts(Time(1)).len(), SPARE_PROCESSES);
+        for session in (0..).take(SPARE_PROCESSES) {
+            pool.add(Time(3), SessionId(session), PLAIN);
+        }
+        assert_eq!((pool.claim_unused(PLAIN, Time(2)), pool.poll_starts(Time(3))), (None, vec![PLAIN]));
+        pool.add(Time(4), SessionId(9), PLAIN);
+        assert_eq!(pool.claim_unused(PLAIN, Time(2)), Some(SessionId(9)));
     }
 
     #[test]
@@ -200,6 +215,6 @@ mod tests {
         }
         assert!(pool.workers.len() <= 2 + MAX_EXTRA_IDLE + SPARE_PROCESSES + 1, "{}", pool.workers.len());
         while pool.poll_retirement(Time(0) + IDLE_LIFE).is_some() {}
-        assert_eq!((pool.workers.len(), pool.poll_starts(), pool.deadline()), (2, vec![], None));
+        assert_eq!((pool.workers.len(), pool.poll_starts(Time(0)), pool.deadline()), (2, vec![], None));
     }
 }

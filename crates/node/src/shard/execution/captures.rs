@@ -89,7 +89,7 @@ pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut
         ledger.commit(cx, Record::Fail { job: id, failure });
         return true;
     }
-    let Some(worker) = executor.staffing.claim_unused(tenant) else { return false };
+    let Some(worker) = executor.staffing.claim_unused(id, tenant) else { return false };
     executor.restoring.insert(worker, id);
     executor.testimony.hand_over(worker);
     cx.reply(

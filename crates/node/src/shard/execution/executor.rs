@@ -190,7 +190,9 @@ impl Executor {
                 self.staffing.await_worker(job);
             }
         }
-        self.staffing.poll_starts().into_iter().for_each(|variables| cx.outbox.push(Output::StartWorker(variables)));
+        for variables in self.staffing.poll_starts(cx.now) {
+            cx.outbox.push(Output::StartWorker(variables));
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -240,7 +242,7 @@ impl Executor {
             if self.backoffs.contains_key(&id) {
                 return false;
             }
-            let Some(session) = self.staffing.claim_unused(tenant) else { return false };
+            let Some(session) = self.staffing.claim_unused(id, tenant) else { return false };
             let background = ledger.tables().step(StepId::background(id)).map(|step| Matcher::new(&step.history));
             let mut host = Host::new(cx.now, id, session, gpus, background.unwrap_or_default());
             host.vitals = Vitals::begin(cx, job);
@@ -252,6 +254,10 @@ impl Executor {
             self.pump(cx, ledger, keeper, id);
             return true;
         }
+        // It may have moved since, but several nodes' workers may be killed together.
+        if job.crashes() > 0 {
+            self.staffing.require_new_worker(cx.now, id);
+        }
         if job.is_captured() {
             return captures::restore_task(cx, ledger, self, id);
         }
@@ -261,7 +267,7 @@ impl Executor {
             return true;
         };
         let must_be_cold = self.findings.contains_key(&id);
-        let Some((session, is_warm)) = self.staffing.claim_for_task(&gpus, tenant, must_be_cold) else { return false };
+        let Some((session, is_warm)) = self.staffing.claim_for_task(id, tenant, must_be_cold) else { return false };
         if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
             cx.outbox.push(Output::Favour(session));
         }
@@ -591,6 +597,7 @@ impl Executor {
             {
                 record_crash(cx, ledger, actor, crash);
                 self.back_off(cx.now, ledger, actor);
+                self.staffing.require_new_worker(cx.now, actor);
             }
             return self.staffing.await_worker(actor);
         }

@@ -14,6 +14,8 @@ pub(crate) struct Staffing {
     taken: Map<TaskId, Shape>,
     /// Started jobs that lack only a worker.
     unstaffed: Vec<TaskId>,
+    /// Jobs that may have only a worker that was forked after this.
+    new_since: Map<TaskId, Time>,
     /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
     spent: Vec<SessionId>,
 }
@@ -25,6 +27,7 @@ impl Staffing {
             local: Local::new(resources),
             taken: Map::default(),
             unstaffed: Vec::new(),
+            new_since: Map::default(),
             spent: Vec::new(),
         }
     }
@@ -86,18 +89,27 @@ impl Staffing {
         std::mem::take(&mut self.unstaffed)
     }
 
+    /// The job's worker has died. Whoever killed it may be going through all that there were, and must not hit it twice.
+    pub fn require_new_worker(&mut self, now: Time, job: TaskId) {
+        self.new_since.entry(job).or_insert(now);
+    }
+
     /// For an actor, or for an image, which takes the place of the whole process. It has run nothing, and runs no other job.
-    pub fn claim_unused(&mut self, tenant: Tenant) -> Option<SessionId> {
-        self.pool.claim_unused(tenant.variables)
+    pub fn claim_unused(&mut self, job: TaskId, tenant: Tenant) -> Option<SessionId> {
+        let since = self.new_since.get(&job).copied().unwrap_or_default();
+        self.pool.claim_unused(tenant.variables, since).inspect(|_| _ = self.new_since.remove(&job))
     }
 
     /// Also returns whether it has run other tasks. A process chooses its GPUs once, when it first uses any.
-    pub fn claim_for_task(&mut self, gpus: &[u32], tenant: Tenant, must_be_cold: bool) -> Option<(SessionId, bool)> {
-        if !gpus.is_empty() {
-            return Some((self.pool.claim_unused(tenant.variables)?, false));
+    pub fn claim_for_task(&mut self, job: TaskId, tenant: Tenant, must_be_cold: bool) -> Option<(SessionId, bool)> {
+        if !self.local.gpus_of(job).is_empty() {
+            return Some((self.claim_unused(job, tenant)?, false));
         }
-        let warm = if must_be_cold { None } else { self.pool.claim_warm(tenant) };
-        Some((warm.or_else(|| self.pool.claim_cold(tenant))?, warm.is_some()))
+        let since = self.new_since.get(&job).copied();
+        let warm = if must_be_cold || since.is_some() { None } else { self.pool.claim_warm(tenant) };
+        let worker = warm.or_else(|| self.pool.claim_cold(tenant, since.unwrap_or_default()))?;
+        self.new_since.remove(&job);
+        Some((worker, warm.is_some()))
     }
 
     /// Gives `next` all that `task` had taken.
@@ -120,6 +132,7 @@ impl Staffing {
     }
 
     pub fn release(&mut self, job: TaskId) {
+        self.new_since.remove(&job);
         if let Some(taken) = self.taken.remove(&job) {
             self.local.stop(job, &taken);
         }
@@ -151,8 +164,8 @@ impl Staffing {
     }
 
     /// The workers to start, once all the jobs that lack one have tried to claim one.
-    pub fn poll_starts(&mut self) -> Vec<Variables> {
-        self.pool.poll_starts()
+    pub fn poll_starts(&mut self, now: Time) -> Vec<Variables> {
+        self.pool.poll_starts(now)
     }
 
     /// A worker that is no longer needed.
