@@ -2,12 +2,14 @@
 
 import asyncio
 import ctypes
+import io
 import os
 import secrets
 import signal
 import threading
 import time
 
+import psutil
 import pytest
 
 import upwell
@@ -21,6 +23,7 @@ ENDINGS = {
     "abort": lambda: os.abort(),
     "exit": lambda: os._exit(1),
     "exit in C": lambda: ctypes.CDLL(None).exit(1),
+    "silent exit": lambda: ctypes.CDLL(None)._exit(1),
     "kill": crash,
     "kill a thread": lambda: signal.pthread_kill(threading.get_ident(), signal.SIGKILL),
     "raise": lambda: signal.raise_signal(signal.SIGTERM),
@@ -198,6 +201,37 @@ def test_a_bad_call_fails_alone_though_others_are_running(ending, kind):
     with pytest.raises(ActorUnavailableError):
         get(bad)
     assert get(sound) == ["served"] * 5
+
+
+def test_a_task_that_ends_its_worker_amid_a_bundle_has_no_more_retries_than_another(tmp_path):
+    @remote(max_retries=2)
+    def brief(tally=None):
+        if tally:
+            io.FileIO(tally, "a").write(b".")
+            os._exit(1)
+
+    for round_ in range(3):
+        get([brief.remote() for _ in range(2000)])
+        with upwell.batch():
+            refs = [brief.remote(str(tmp_path / str(round_)) if index == 500 else None) for index in range(1000)]
+        with pytest.raises(WorkerCrashedError):
+            get(refs[500])
+        assert (tmp_path / str(round_)).read_text() == "..."
+
+
+def test_a_brief_task_is_not_charged_for_a_worker_that_died_before_it_began(tmp_path):
+    @remote(max_retries=1)
+    def brief(tally=None):
+        return os.getpid() if tally is None or attempt(tally) > 1 else crash()
+
+    for _ in range(200):
+        last = get(brief.remote())
+    os.kill(last, signal.SIGSTOP)
+    until(lambda: psutil.Process(last).status() == psutil.STATUS_STOPPED)
+    ref = brief.remote(tmp_path / "tally")
+    upwell.wait([ref], timeout=0.5)
+    os.kill(last, signal.SIGKILL)
+    assert get(ref)
 
 
 def test_a_brief_task_that_ends_its_worker_has_no_more_retries_than_another(tmp_path):

@@ -8,12 +8,11 @@
 C's `exit`, and `_worker/exits.py` sees `os._exit` and signals to itself. Any other death is a kill, and changes no input. Code that ends itself gets
 three exact re-runs before it forgets anything, and must then repeat its logged calls exactly or leave them out.
 
-The exit status was not used. It reaches the node after the socket has closed, cannot tell `os.kill(os.getpid(), 9)` from the kernel, and names no thread.
+A process that ends by C's `_exit`, or by an alarm, says nothing. So the news of a busy worker's death waits, for up to half a second, until its template has
+reported the exit status (`runtime/src/sessions/deaths.rs`). An exit, or a signal that a process brings on itself, is its own doing. The status alone would not do: it names no
+thread, and is the same for `kill(getpid(), 9)` as for the kernel's. So C code that sends itself SIGKILL or SIGTERM is taken for killed, as is a task that calls `exec`.
 
 **Tests.** `tests/bugs/retries/kills_in_one_wait_repeat_calls.py`, `kills_in_one_wait_corrupt_actor.py` and `fresh_inputs_disagree_with_calls.py`,
-and `tests/test_crashes.py`.
+`marker_before_a_silent_exit.py`, and `tests/test_crashes.py`.
 
 **Cost.** The request `Op::Dying` is new, and `Record::Stumble` is gone. Code that always crashes, and has saved inputs, runs up to four times for each retry.
-
-Still open: a process that ends by C's `_exit` or `kill`, by an alarm or by `exec` is taken for killed. So it never forgets an input, and does not get past
-a marker (`tests/bugs/retries/marker_before_a_silent_exit.py`). The exit status would tell some of these apart, if the node waited for it.

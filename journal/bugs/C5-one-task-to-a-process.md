@@ -31,8 +31,9 @@ scheduled like any task. The figures in `docs/` that rest on kept children were 
 
 With every child going through its node, the message that says a task has begun took a third more of the nodes' CPU, and a node had 55 peers where
 `lasting_overflow_goes_to_a_few_helpers_and_seldom_through_a_global_scheduler` allows 48 (*simulated*). So a task that is known to be brief now goes
-as a bundle of one, and sends no such message. Its first kill from outside costs no retry, since it may not have begun. A crash of its own was
-free too at first, which gave it one attempt more than `max_retries` allows (`test_a_brief_task_that_ends_its_worker_has_no_more_retries_than_another`).
+as a bundle of one, and sends no such message. Its first crash was free at first, since it might not have begun, which gave it one attempt more than `max_retries` allows.
+The kernel resets a socket that is closed with something unread, so the node now knows whether the order was read. In a longer bundle, last words name the task
+(`brief_task_killed_runs_once_more.py`, and three tests in `tests/test_crashes.py`).
 
 **Format.** `Op::Submit` has no `child`, and `Reply::Brief`, `Place::Child`, `Step::children` and the counts of kept children are gone.
 
@@ -48,6 +49,3 @@ would exhaust the machine.
 **Still open.** Tasks that cannot be made dormant, which [the specification](../../docs/specification.md) lists, still take a process each, so some thousands of them
 in a chain exhaust a machine (`tests/bugs/calls/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. An image of each
 would do for some of them, and was not tried. What a dormant task may do twice is [W2](W2-dormant-task-repeats-effects.md).
-
-A brief task that is killed from outside each time, as for its memory, runs once more than `max_retries` allows, unless that is 0
-(`brief_task_killed_runs_once_more.py`). To announce each such task again would cure it, and would bring back the load on the nodes that is described above.

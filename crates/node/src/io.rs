@@ -82,6 +82,13 @@ pub enum Input {
         session: SessionId,
         for_good: bool,
     },
+    /// As [`Input::Closed`] for good, with what is known of how it came about.
+    WorkerDied {
+        session: SessionId,
+        /// By its exit status.
+        is_own_doing: bool,
+        left_replies_unread: bool,
+    },
     /// What a worker has written to its descriptors, or how it has ended.
     Notice {
         driver: CallerId,

@@ -156,6 +156,10 @@ impl Node {
                     cx.notify(driver, notice);
                 }
             }
+            Input::WorkerDied { session, is_own_doing, left_replies_unread } => {
+                self.shards.testify(now, &mut self.commons, session, is_own_doing, left_replies_unread);
+                self.shards.handle_closed(now, &mut self.commons, session, true);
+            }
             Input::Closed { session, for_good } => self.shards.handle_closed(now, &mut self.commons, session, for_good),
         }
     }

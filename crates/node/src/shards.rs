@@ -277,6 +277,21 @@ impl Shards {
         }
     }
 
+    pub fn testify(
+        &mut self,
+        now: Time,
+        commons: &mut Commons,
+        worker: SessionId,
+        is_own_doing: bool,
+        is_behind: bool,
+    ) {
+        if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&worker) {
+            self.with(now, commons, id, |shard, _| {
+                shard.reception().desk.executor.testimony.handle_end(worker, is_own_doing, is_behind)
+            });
+        }
+    }
+
     pub fn handle_closed(&mut self, now: Time, commons: &mut Commons, session: SessionId, for_good: bool) {
         if let Some(Attachment { shard: id, .. }) = self.sessions.remove(&session) {
             self.with(now, commons, id, |shard, cx| shard.reception().detach(cx, session, for_good));

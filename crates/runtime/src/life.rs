@@ -279,7 +279,7 @@ impl<C: Core> Life<C> {
                 tokens::SESSIONS => self.sessions.notice(event),
                 tokens::EXITS => self.sessions.exited(event.token()),
                 tokens::PIPES => self.sessions.consoles.read(event.token(), event.is_read_closed(), &mut self.inbox),
-                tokens::TEMPLATE => self.sessions.consoles.read_reports(&mut self.inbox),
+                tokens::TEMPLATE => self.sessions.read_reports(&mut self.inbox),
                 tokens::LISTENER => self.sessions.accept(now, &self.blobs),
                 tokens::LOG_WRITTEN => writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?,
                 tokens::ALARM => self.alarm.rang(),

@@ -105,7 +105,9 @@ impl Inbox {
 
     pub fn forget(&mut self, closed: SessionId) {
         self.0.retain(|news| match news {
-            News::Input(Input::Request { session, .. } | Input::Closed { session, .. }) => *session != closed,
+            News::Input(
+                Input::Request { session, .. } | Input::Closed { session, .. } | Input::WorkerDied { session, .. },
+            ) => *session != closed,
             _ => true,
         });
     }

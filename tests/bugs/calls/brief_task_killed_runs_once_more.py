@@ -1,4 +1,4 @@
-# Bug C5: open, now and then.
+# Bug C5: fixed.
 """A function has always been brief. One call of it is killed from outside whenever it runs, as for its memory.
 That call runs three times, though it has one retry."""
 

@@ -1,4 +1,4 @@
-# Bug A2: open.
+# Bug A2: fixed.
 """A task leaves a marker and ends its process by C's `_exit`, which tells nobody. That is taken for a kill,
 so each retry is shown that there is no marker, and the task fails. It should get past its crash."""
 

@@ -73,19 +73,22 @@ impl Consoles {
         self.workers.contains_key(&pid)
     }
 
-    pub fn read_reports(&mut self, inbox: &mut Inbox) {
-        let mut report = [0; 12];
+    /// Returns how each worker that has ended did so.
+    pub fn read_reports(&mut self, inbox: &mut Inbox) -> Vec<(u32, ExitStatus)> {
+        let (mut report, mut ends) = ([0; 12], Vec::new());
         while let Some(Ok((12, pipe))) =
             self.reports.as_ref().map(|it| unix::receive(it, &mut report, RecvFlags::DONTWAIT))
         {
             let [pid, descriptor, status] =
                 [0, 4, 8].map(|at| i32::from_le_bytes([0, 1, 2, 3].map(|it| report[at + it])));
             match pipe.flatten() {
-                _ if descriptor == ENDED => self.handle_end(pid as u32, ExitStatus::from_raw(status), inbox),
+                _ if descriptor == ENDED => ends.push((pid as u32, ExitStatus::from_raw(status))),
                 Some(end) => self.add(Pipe { pid: pid as u32, descriptor, end, line: Vec::new(), job: None }),
                 None => warn!("the output of worker {pid} is lost, since this node has too many open files"),
             }
         }
+        ends.iter().for_each(|(pid, status)| self.handle_end(*pid, *status, inbox));
+        ends
     }
 
     fn add(&mut self, pipe: Pipe) {

@@ -2,6 +2,7 @@
 
 mod consoles;
 pub mod crowding;
+mod deaths;
 mod favours;
 mod holdings;
 mod outbox;
@@ -13,12 +14,13 @@ use std::os::unix::net::UnixListener;
 use std::{io, mem, sync::Arc};
 
 use consoles::Consoles;
+use deaths::{Death, Deaths};
 use favours::Favours;
 use holdings::{Fault, Holdings};
 use mio::{Registry, Token, event::Event};
 use outbox::{Outbox, Progress};
 use rustix::net::Shutdown;
-use session::{Role, Session, slice_for};
+use session::{Engagement, Role, Session, slice_for};
 pub use template::{Template, WORKER_ENVIRONMENT};
 use tracing::warn;
 use upwell_link::unix;
@@ -55,6 +57,7 @@ pub struct Sessions {
     /// An array may outlive its session, and must not change under its reader. So what a process has not given back
     /// is kept until the process ends.
     departed: Map<SessionId, (Process, Holdings)>,
+    deaths: Deaths,
     favours: Favours,
     pub template: Template,
     pub consoles: Consoles,
@@ -72,7 +75,7 @@ impl Sessions {
     ) -> io::Result<Self> {
         os::watch(registry, &listener, tokens::LISTENER)?;
         let lines = Switchboard::new(registry, tokens::SESSIONS)?.with_io_queue(io_queue);
-        let (draining, stranded, departed, favours, complaints) = Default::default();
+        let (draining, stranded, departed, deaths, favours, complaints) = Default::default();
         Ok(Sessions {
             listener,
             accept_at: None,
@@ -80,6 +83,7 @@ impl Sessions {
             draining,
             stranded,
             departed,
+            deaths,
             favours,
             template,
             consoles: Consoles::new(node, registry)?,
@@ -110,7 +114,7 @@ impl Sessions {
     }
 
     fn add_local(&mut self, connection: Connection, pid: u32) -> io::Result<()> {
-        let number = self.lines.add(connection, Session { local: true, ..Session::default() })?;
+        let number = self.lines.add(connection, Session { local: true, pid, ..Session::default() })?;
         let exit = Token(tokens::EXITS.0 + number as usize);
         let process = Process::open(pid).ok().filter(|process| os::watch(&self.lines.registry, process, exit).is_ok());
         self.lines.get(number).expect("it was just added").state.process = process;
@@ -142,11 +146,22 @@ impl Sessions {
         }
     }
 
+    pub fn read_reports(&mut self, inbox: &mut Inbox) {
+        for (pid, status) in self.consoles.read_reports(inbox) {
+            if let Some(death) = self.deaths.take(pid) {
+                death.report(Some(status), inbox);
+            } else {
+                let number = self.lines.iter().find(|(_, line)| line.state.pid == pid).map(|(number, _)| number);
+                number.and_then(|it| self.lines.get(it)).into_iter().for_each(|it| it.state.status = Some(status));
+            }
+        }
+    }
+
     pub fn receive(&mut self, now: Time, blobs: &Blobs, inbox: &mut Inbox) {
         for id in self.lines.take_unread().into_iter().map(SessionId) {
             let read = self.lines.read(id.0).map_err(Fault::from);
             if let Err(fault) = self.deliver(now, id, blobs, inbox).and(read) {
-                self.end(id, &fault, inbox);
+                self.end(now, id, &fault, inbox);
             }
         }
     }
@@ -287,21 +302,30 @@ impl Sessions {
                 line.state.role = Role::Leaving;
                 self.draining.insert(id);
             }
-            None => {}
+            None => self.deaths.forget(id),
         }
     }
 
-    fn end(&mut self, id: SessionId, fault: &Fault, inbox: &mut Inbox) {
+    fn end(&mut self, now: Time, id: SessionId, fault: &Fault, inbox: &mut Inbox) {
         let Some(line) = self.lines.get(id.0) else { return };
-        let Session { role, local, is_dismissed, is_returning, .. } = line.state;
+        let Session { role, local, is_dismissed, is_returning, pid, status, engagement, .. } = line.state;
+        // A socket that is closed with something in it is reset.
+        let is_plain_end =
+            matches!(fault, Fault::Link(upwell_link::Error::Io(it)) if it.kind() == io::ErrorKind::UnexpectedEof);
+        let death = Death { session: id, left_replies_unread: !is_plain_end || line.connection.wants_write() };
         self.remove(id);
         let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
         if !hung_up {
             warn!("a client's session is ended: {fault}");
         }
-        if matches!(role, Role::Driver | Role::Worker) {
-            let died = if role == Role::Worker { !is_dismissed } else { local && hung_up && !is_returning };
-            inbox.push(Input::Closed { session: id, for_good: died });
+        match role {
+            Role::Driver => inbox.push(Input::Closed { session: id, for_good: local && hung_up && !is_returning }),
+            Role::Worker if is_dismissed => inbox.push(Input::Closed { session: id, for_good: false }),
+            Role::Worker if status.is_none() && engagement != Engagement::Idle => {
+                self.deaths.await_status(now, pid, death)
+            }
+            Role::Worker => death.report(status, inbox),
+            _ => {}
         }
     }
 
@@ -319,7 +343,7 @@ impl Sessions {
         for id in mem::take(&mut self.draining) {
             if self.pump(id, blobs) == Progress::WaitingForRepair {
                 match stranded.get(&id).copied().unwrap_or(now + REPAIR_PATIENCE) {
-                    until if until <= now => self.give_up(id, inbox),
+                    until if until <= now => self.give_up(now, id, inbox),
                     until => drop(self.stranded.insert(id, until)),
                 }
             }
@@ -329,6 +353,7 @@ impl Sessions {
                 worker.set_niceness(niceness);
             }
         }
+        self.deaths.poll(now, inbox);
         self.template.poll(now);
         if let Some(reports) = self.template.new_reports.take() {
             self.consoles.listen_to(reports);
@@ -338,14 +363,14 @@ impl Sessions {
         }
     }
 
-    fn give_up(&mut self, id: SessionId, inbox: &mut Inbox) {
+    fn give_up(&mut self, now: Time, id: SessionId, inbox: &mut Inbox) {
         match self.lines.get(id.0).filter(|line| line.state.role == Role::Worker) {
             Some(line) => {
                 warn!("a worker is ended: {}", Fault::BlobLost);
                 line.state.outbox = Outbox::default();
                 self.dismiss(id);
             }
-            None => self.end(id, &Fault::BlobLost, inbox),
+            None => self.end(now, id, &Fault::BlobLost, inbox),
         }
     }
 
@@ -373,6 +398,7 @@ impl Sessions {
         earliest([
             self.accept_at,
             self.template.deadline(),
+            self.deaths.deadline(),
             self.favours.deadline(),
             self.stranded.values().min().copied(),
         ])

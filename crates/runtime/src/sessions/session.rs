@@ -1,5 +1,7 @@
 //! One client: who it has turned out to be, and what the node keeps for it.
 
+use std::process::ExitStatus;
+
 use upwell_link::cores::{ACTOR_SLICE, TASK_SLICE};
 use upwell_node::Input;
 use upwell_protocol::session::Reply;
@@ -19,6 +21,10 @@ pub struct Session {
     pub local: bool,
     /// `None` if it is remote, out of sight or over.
     pub process: Option<Process>,
+    /// 0 if it is remote.
+    pub pid: u32,
+    /// Of a worker whose template has been heard before the end of its socket.
+    pub status: Option<ExitStatus>,
     pub holdings: Holdings,
     pub outbox: Outbox,
     /// The node has had it killed, so its death is not its own fault.

@@ -69,7 +69,7 @@ fn a_workers_death_is_noticed_though_its_child_keeps_the_socket() {
     let rig = with_workers("sturdy");
     let (closed, dying) = (start_worker(&rig), start_worker(&rig));
     rig.order([Output::Close(closed), Output::Reply { session: dying, reply: Reply::Checkpoint(Default::default()) }]);
-    assert!(matches!(rig.next_input(), Input::Closed { session, for_good: true } if session == dying));
+    assert!(matches!(rig.next_input(), Input::WorkerDied { session, .. } if session == dying));
 }
 
 #[test]
@@ -77,6 +77,6 @@ fn workers_still_come_after_the_template_dies() {
     let rig = with_workers("fragile");
     for _ in 0..3 {
         rig.order([Output::Reply { session: start_worker(&rig), reply: Reply::Checkpoint(Default::default()) }]);
-        hear!(rig, Input::Closed { for_good: true, .. });
+        hear!(rig, Input::WorkerDied { .. });
     }
 }

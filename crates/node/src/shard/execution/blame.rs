@@ -15,6 +15,8 @@ use crate::shard::log::Ledger;
 pub(crate) struct Testimony {
     /// They have been given a job, and have begun nothing of it.
     silent: Set<SessionId>,
+    /// They have died without reading all that they were sent.
+    behind: Set<SessionId>,
     /// They are ending their own processes, each in this step if the thread that does so acts for one.
     dying: Map<SessionId, Option<TaskId>>,
 }
@@ -23,6 +25,7 @@ pub(crate) struct Testimony {
 #[derive(Clone, Copy)]
 pub(super) struct Death {
     has_begun: bool,
+    is_behind: bool,
     is_own_doing: bool,
     culprit: Option<TaskId>,
 }
@@ -40,14 +43,21 @@ impl Testimony {
         self.dying.entry(worker).or_insert(within);
     }
 
+    pub fn handle_end(&mut self, worker: SessionId, is_own_doing: bool, is_behind: bool) {
+        if is_own_doing {
+            self.handle_dying(worker, None);
+        }
+        self.behind.extend(is_behind.then_some(worker));
+    }
+
     pub(super) fn is_dying(&self, worker: SessionId) -> bool {
         self.dying.contains_key(&worker)
     }
 
     pub(super) fn take(&mut self, worker: SessionId) -> Death {
         let (is_silent, last_words) = (self.silent.remove(&worker), self.dying.remove(&worker));
-        let is_own_doing = last_words.is_some();
-        Death { has_begun: !is_silent || is_own_doing, is_own_doing, culprit: last_words.flatten() }
+        let (is_own_doing, is_behind) = (last_words.is_some(), self.behind.remove(&worker));
+        Death { has_begun: !is_silent || is_own_doing, is_behind, is_own_doing, culprit: last_words.flatten() }
     }
 }
 
@@ -59,7 +69,8 @@ impl Death {
 
     pub fn in_task(self, attempt: &Attempt) -> Option<Crash> {
         let during = During::Steps(vec![(0, attempt.outputs)]);
-        (self.is_own_doing || !attempt.is_pending).then_some(Crash { is_own_doing: self.is_own_doing, during })
+        let has_begun = self.is_own_doing || !attempt.is_pending || attempt.is_unannounced;
+        has_begun.then_some(Crash { is_own_doing: self.is_own_doing, during })
     }
 
     pub fn in_actor(self, job: &Job, host: &Host, attempts: &BTreeMap<TaskId, &Attempt>) -> Option<Crash> {
@@ -91,11 +102,12 @@ pub(super) struct Blame {
 }
 
 impl Blame {
-    /// A bundle of one may not have begun, unless its worker has said that it is ending itself.
+    /// A bundle of one has begun if its worker has read it. Last words come after all that a longer one had finished.
     pub fn new(attempts: BTreeMap<TaskId, &Attempt>, death: Death) -> Self {
         let mut suspects = Vec::new();
         for (task, attempt) in &attempts {
-            if (attempt.is_unannounced && !death.is_own_doing) || !attempt.followers.is_empty() {
+            let may_be_unread = attempt.is_unannounced && death.is_behind && !death.is_own_doing;
+            if may_be_unread || (!attempt.followers.is_empty() && death.culprit != Some(*task)) {
                 suspects.push(*task);
                 suspects.extend(&attempt.followers);
             }
