@@ -1,6 +1,7 @@
 """Whom the death of a worker counts against, and what it makes a step forget."""
 
 import asyncio
+import contextlib
 import ctypes
 import io
 import os
@@ -90,6 +91,88 @@ def test_so_does_a_call_whose_marker_is_older_than_its_own_calls_and_its_actor_h
     assert get(runner.run.remote(call_unless_warned), timeout=30) == ("past it", 1)
     upwell.kill(runner, no_restart=False)
     assert get(runner.run.remote(int)) == (0, 2)
+
+
+def by_presence(marker):
+    return not marker.exists() and not marker.write_text("")
+
+
+def by_claim(marker):
+    with contextlib.suppress(FileExistsError):
+        return not os.close(os.open(marker, os.O_CREAT | os.O_EXCL))
+
+
+def by_removal(marker):
+    with contextlib.suppress(FileNotFoundError):
+        return not marker.with_name("token").unlink()
+
+
+def by_count(marker):
+    count = int(marker.read_text()) if marker.exists() else 0
+    marker.write_text(str(count + 1))
+    return count < 2
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_to_crash"), [("task", by_count), ("plain", by_claim), ("threaded", by_removal), ("async", by_presence)]
+)
+def test_code_that_is_shown_its_marker_repeats_no_call_and_no_write(tmp_path, kind, is_to_crash):
+    def work(counter):
+        paid = 0
+        with open(tmp_path / "copy", "w", buffering=1) as copy:
+            for row in range(6):
+                get(counter.add.remote(amount := secrets.randbelow(10**9)))
+                paid += amount
+                with open(tmp_path / "table", "a") as table:
+                    table.write(f"{row}\n")
+                copy.write(f"{row}\n")
+                if row == 3 and is_to_crash(tmp_path / "marker"):
+                    get(echo.remote(time.time()))
+                    crash()
+        return paid
+
+    class Async:
+        async def run(self, function, *args):
+            return function(*args), 1
+
+    (tmp_path / "token").touch()
+    counter, options = Counter.remote(), {"max_restarts": -1, "max_task_retries": 3}
+    if kind == "task":
+        paid = get(remote(work).remote(counter), timeout=50)
+    else:
+        cls = remote(Async) if kind == "async" else Runner.options(max_concurrency=1 + (kind == "threaded"))
+        runner = cls.options(**options).remote()
+        paid, _ = get(runner.run.remote(work, counter), timeout=50)
+        upwell.kill(runner, no_restart=False)
+        assert get(runner.run.remote(int), timeout=50)[0] == 0
+    assert paid == get(counter.add.remote(0))
+    assert (tmp_path / "table").read_text().split() == (tmp_path / "copy").read_text().split() == list("012345")
+
+
+def test_a_task_that_counts_in_its_marker_and_always_crashes_is_tried_as_often_as_was_asked(tmp_path):
+    @remote(max_retries=3)
+    def doomed():
+        by_count(tmp_path / "marker")
+        crash()
+
+    with pytest.raises(WorkerCrashedError):
+        get(doomed.remote())
+    assert (tmp_path / "marker").read_text() == "4"
+
+
+def test_a_task_that_resumes_from_a_file_of_its_own_loses_no_row(tmp_path):
+    @remote(max_retries=1)
+    def resume():
+        start = 3 if (tmp_path / "half").exists() else 0
+        for row in range(start, 6):
+            with open(tmp_path / "table", "a") as table:
+                table.write(f"{row}\n")
+            if row == 2:
+                (tmp_path / "half").touch()
+                crash()
+
+    get(resume.remote())
+    assert (tmp_path / "table").read_text().split() == list("012345")
 
 
 def test_a_call_that_has_forgotten_its_inputs_fails_alone_rather_than_disagree_with_its_calls():

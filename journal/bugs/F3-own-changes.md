@@ -11,6 +11,8 @@ A temporary name is saved before it is used. `crash_notes.py` is deleted.
 
 **Cost.** See [F1](F1-changes-made-again.md).
 
-**Still open.** A task that keeps ending its own process is made to forget what it did after its last call, and does that again: `tests/bugs/files/crashing_task_appends_twice.py`.
-Keeping the changes and forgetting only the reads would mend that program. But one that counts its attempts by appending to a file, and crashes until there are three, would
-then never get past its crash, and the two look the same.
+**A task that crashed itself** was made to forget what it had done since its last call, to get past its marker, and did that again (`crashing_task_appends_twice.py`).
+It is now [shown just its marker](R10-retry-given-fatal-input.md) first. So a line that it appends ahead of looking for the marker is there once, even if it was meant to count attempts.
+
+**Still open.** It still forgets its changes if it has no marker: if it counts its attempts by appending or by listing a folder, or changes another file between looking for the marker and its crash
+(`crashing_task_logs_and_appends_twice.py`). Writes are matched by their place, so to keep those that follow the look would lose rows of a task that resumes from its own file.

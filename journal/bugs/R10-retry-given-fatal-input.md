@@ -17,9 +17,13 @@ Four kinds of retry were still given the fatal input, and with no limit on retri
 | A step whose savepoint held it | It falls back behind its savepoints. Doing that work again is no progress, so one that always crashes still ends | `tests/bugs/retries/savepoint_holds_a_fatal_input.py` |
 | A task with no last retry, which changed a file after its last call | It forgets the rest after ten | `test_a_task_with_endless_retries…` |
 
-Still open: a call of an async or threaded actor forgets only what it read after its last call, since other calls have seen the rest
-(`tests/bugs/retries/async_call_is_given_fatal_input.py`). A step forgets all or nothing, so one whose logged call holds a time or a random value fails once it has forgotten
-(`retry_has_another_timestamp.py`). To take the new call for the old was tried: a task then paid one amount and returned another.
+**Markers.** A step forgot all or nothing. So one whose logged call held a time failed once it had forgotten (`retry_has_another_timestamp.py`), and an async call, which may forget
+nothing that others have seen, never got past its crash (`async_call_is_given_fatal_input.py`). To take the new call for the old was tried: a task then paid one amount and returned another.
+
+Now a worker notes when its step's latest change is to a file that it had just looked at (`_worker/inputs/markers.py`), and says so with each save. After the exact re-runs, one more finds that
+file as it is, and all else as it was. That is free until it changes anything, and is then a retry. The test is `test_code_that_is_shown_its_marker_repeats_no_call_and_no_write`.
+
+Still open: a step that has no such marker forgets all or nothing, as in [F3](F3-own-changes.md), and an overlapping call only what it read after its last call.
 And a savepoint whose history was too large to keep cannot be gone back from.
 
-**Cost.** Up to three more attempts for each retry.
+**Cost.** Up to four more attempts for each retry. `Op::Inputs`, `Reply::Replay` and a step have new flags.

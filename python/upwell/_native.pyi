@@ -388,6 +388,10 @@ class Recorder:
         """Whether an earlier attempt may have gone on from here to change the outside world."""
 
     @staticmethod
+    def sees_marker() -> bool:
+        """Whether the step keeps ending its own process, and is to find its marker as that is now."""
+
+    @staticmethod
     def take_difference() -> bool:
         """Whether the call that is ending has not done just what is in its history."""
     @staticmethod
@@ -411,6 +415,10 @@ class Recorder:
     @staticmethod
     def record(site: int, entry: bytes) -> None: ...
     @staticmethod
+    def discard(site: int) -> None:
+        """What has yet to be recalled there never will be, by this attempt or a later one."""
+
+    @staticmethod
     def decide(site: int, present: bool) -> bool:
         """The answer that was recorded, or else this one."""
 
@@ -425,7 +433,7 @@ class Recorder:
         """Whether the call that is ending has read any input, or may have by way of C since this was last true."""
 
     @staticmethod
-    def save(*, waits: bool = True) -> None:
+    def save(*, waits: bool = True, has_marker: bool = False) -> None:
         """Sends the step's inputs so far to the log, and `waits` until they would outlive its machine."""
 
     @staticmethod

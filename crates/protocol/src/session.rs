@@ -139,6 +139,8 @@ pub enum Op {
         /// It goes ahead of a write to a file, and not of an output. It is dropped if the worker crashes before more
         /// come, since code often leaves a file to tell its next attempt that the last one failed.
         is_provisional: bool,
+        /// If it is provisional: the step's latest change is to a *marker*, a file that may tell it that it has run before.
+        has_marker: bool,
     },
     /// The step `within` is about to run, if [`Run::is_announced`], or a concurrent actor's call is. Without `within`, a
     /// restore is. A worker may be dead before it is sent anything, and its death counts only against what has begun.
@@ -435,6 +437,8 @@ pub enum Reply {
         inputs: Bytes,
         /// It has a history to get through, so a [`Reply::CaughtUp`] will follow unless it is finished.
         has_history: bool,
+        /// It keeps ending its own process, and is to find its marker as that is now.
+        sees_marker: bool,
         /// How many items its stream has.
         yielded: u32,
         /// The next of those, with their indices, unless they are too many.

@@ -90,6 +90,8 @@ pub trait RecordedInputs: Default {
     ) {
     }
 
+    fn show_marker(&mut self, _step: TaskId) {}
+
     fn handle_caught_up(&mut self, _step: TaskId, _has_diverged: bool) {}
 
     fn handle_difference(&mut self) {}

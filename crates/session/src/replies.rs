@@ -33,7 +33,10 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Crowded => self.stride.is_crowded = true,
             Reply::Previews(previews) => self.readiness.handle_previews(previews),
             Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
-            Reply::Replay { task, inputs, has_history, yielded, items } => {
+            Reply::Replay { task, inputs, has_history, sees_marker, yielded, items } => {
+                if sees_marker {
+                    self.inputs.show_marker(task);
+                }
                 self.inputs.handle_replay(task, &inputs, has_history, yielded, items)
             }
             Reply::CaughtUp { task, has_diverged } => self.inputs.handle_caught_up(task, has_diverged),

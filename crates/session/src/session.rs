@@ -184,7 +184,7 @@ impl<I: RecordedInputs> Session<I> {
     fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
         for (step, piece) in self.inputs.take_ahead_of(within, || self.work.branch_of(within), op) {
             self.send_contents(step);
-            let inputs = Op::Inputs { piece, is_provisional: false };
+            let inputs = Op::Inputs { piece, is_provisional: false, has_marker: false };
             self.requests.send(&mut self.outputs, Some(step), false, inputs, Vec::new());
         }
     }

@@ -1,4 +1,4 @@
-# Bug R10: open.
+# Bug R10: fixed.
 """A call of an async actor leaves a marker, waits for a task and crashes. Each retry is shown that there is no marker,
 so the call fails. It should get past its crash."""
 

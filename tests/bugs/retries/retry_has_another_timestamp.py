@@ -1,4 +1,4 @@
-# Bug R10: open.
+# Bug R10: fixed.
 """A task leaves a marker, logs the time to an actor, and crashes. To see its marker it must forget all that it read,
 the time too. Its call then differs from the logged one, so it fails with retries to spare."""
 

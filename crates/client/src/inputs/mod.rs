@@ -58,6 +58,7 @@ struct StepInputs {
     /// It will not do all of that again.
     has_diverged: bool,
     is_listed: bool,
+    sees_marker: bool,
     /// How many outputs it has made, if an earlier attempt made any. Otherwise they are not counted.
     outputs: Option<u64>,
     /// For each place, how many branches have been started there, or objects numbered.
@@ -99,6 +100,10 @@ impl RecordedInputs for Inputs {
         inputs.saved_items.extend(items);
         (inputs.has_history, inputs.yielded) = (has_history, yielded);
         inputs.outputs = (!self.is_concurrent).then_some(inputs.outputs.unwrap_or(0));
+    }
+
+    fn show_marker(&mut self, step: TaskId) {
+        self.steps.entry(step).or_default().sees_marker = true;
     }
 
     fn handle_caught_up(&mut self, step: TaskId, has_diverged: bool) {

@@ -170,6 +170,11 @@ impl Recorder<'_> {
         self.with_inputs(|inputs, _| inputs.tape.has_save_ahead() && inputs.tape.has_unread()).unwrap_or(false)
     }
 
+    /// Whether the thread's step keeps ending its own process, and is to find its marker as that is now.
+    pub fn sees_marker(self) -> bool {
+        self.with_inputs(|inputs, _| inputs.sees_marker).unwrap_or(false)
+    }
+
     pub fn has_diverged(self) -> bool {
         self.0.author.exchange.lock().is_ok_and(|state| state.session.inputs.has_diverged)
     }
@@ -209,6 +214,11 @@ impl Recorder<'_> {
         self.with_tape(site, |tape, key| tape.record(key, |track| track.record_bytes(entry)));
     }
 
+    /// What has yet to be recalled at this site never will be, by this attempt or a later one.
+    pub fn discard(self, site: Site) {
+        self.with_tape(site, |tape, key| tape.record(key, |_| {}));
+    }
+
     /// Whether the call that is ending has read any input, or it is time to ask the kernel what it has read unseen.
     pub fn is_worth_a_look(self) -> bool {
         let Ok(mut state) = self.0.author.exchange.lock() else { return false };
@@ -221,7 +231,7 @@ impl Recorder<'_> {
 
     /// Saves what the thread has read so far, since it is about to change the world by it, or has just done so.
     /// Unless it `waits`, that is only sent to the node.
-    pub fn save(self, host: &impl Host, waits: bool) -> Result<(), Error> {
+    pub fn save(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
         let author = &self.0.author;
         let mut state = author.exchange.open()?;
         let (id, number) = if OwnTape::is_mounted() {
@@ -234,8 +244,9 @@ impl Recorder<'_> {
             tape.note_save();
             let (pieces, session) = (tape.take_pieces(), state.speak());
             session.send_contents(step.id);
-            let send =
-                |piece| session.send(Some(step.id), false, Op::Inputs { piece, is_provisional: true }, Vec::new());
+            let send = |piece| {
+                session.send(Some(step.id), false, Op::Inputs { piece, is_provisional: true, has_marker }, Vec::new())
+            };
             (step.id, pieces.into_iter().map(send).max())
         };
         let Some(number) = number.filter(|_| waits && author.saves) else {

@@ -92,6 +92,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn sees_marker() -> bool {
+        recorder().is_some_and(|it| it.sees_marker())
+    }
+
+    #[staticmethod]
     fn take_difference() -> bool {
         recorder().is_some_and(|it| it.take_difference())
     }
@@ -127,6 +132,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn discard(site: u64) {
+        recorder().inspect(|it| it.discard(Site(site)));
+    }
+
+    #[staticmethod]
     fn decide(site: u64, present: bool) -> bool {
         recorder().map_or(present, |it| it.decide(Site(site), present))
     }
@@ -147,9 +157,9 @@ impl Recorder {
     }
 
     #[staticmethod]
-    #[pyo3(signature = (*, waits=true))]
-    fn save(py: Python, waits: bool) -> PyResult<()> {
-        recorder().map_or(Ok(()), |it| it.save(&Interpreter::new(py), waits)).or_raise()
+    #[pyo3(signature = (*, waits=true, has_marker=false))]
+    fn save(py: Python, waits: bool, has_marker: bool) -> PyResult<()> {
+        recorder().map_or(Ok(()), |it| it.save(&Interpreter::new(py), waits, has_marker)).or_raise()
     }
 
     #[staticmethod]

@@ -13,6 +13,8 @@ use super::{cancel, errands, fallback, progress, restarts};
 
 /// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
 const EXACT_RERUNS: u8 = 3;
+/// In place of a count of those, for the re-run that follows them if the step has left a marker.
+const SEES_MARKER: u8 = EXACT_RERUNS + 1;
 /// A step that has very many retries does not wait for the last before it forgets more than its tail.
 const MAX_RETRIES_ON_TAIL: u32 = 10;
 
@@ -106,8 +108,8 @@ fn strike(d: &mut Delivery, id: StepId, outputs: u64, may_blame_inputs: bool) {
 
 /// For a step that has ended its own process. Returns true if it is to be run again just as it was, at no cost.
 ///
-/// Once that has failed often enough it forgets what it read after its last output, since code often leaves a file to
-/// tell its next attempt that the last one crashed. If there is nothing of the kind, or that has not helped, it
+/// Code often leaves a file to tell its next attempt that the last one crashed. So once that has failed often enough it
+/// is shown its marker, and then forgets what it read after its last output. If there is none, or that has not helped, it
 /// forgets the rest too, and the savepoints that hold it. A call that overlaps with others never does, since they have
 /// been shown what it read.
 fn is_spared_by_its_inputs(d: &mut Delivery, StepId { job: id, index }: StepId, outputs: u64) -> bool {
@@ -121,13 +123,18 @@ fn is_spared_by_its_inputs(d: &mut Delivery, StepId { job: id, index }: StepId, 
     let has_rest = is_alone && (can_go_back || has_old_seeds || !step.inputs.is_empty());
     let has_tail = step.has_provisional_inputs();
     // One that died short of where it had been before was not following its inputs there, unless they were new.
-    if retries_left == 0 || !(has_tail || has_rest) || (outputs < deaths.furthest && !step.has_redrawn()) {
+    let is_astray = outputs < deaths.furthest && !step.has_redrawn() && !step.has_seen_marker;
+    if retries_left == 0 || !(step.has_marker || has_tail || has_rest) || is_astray {
+        deaths_of(job, index).exact_reruns %= SEES_MARKER;
         return false;
     }
-    let is_spared = deaths.exact_reruns < EXACT_RERUNS;
+    let is_last_chance = retries_left == 1 || deaths.charged >= MAX_RETRIES_ON_TAIL;
+    let is_in_vain = step.has_seen_marker && is_last_chance && has_rest;
+    let sees_marker = deaths.exact_reruns == EXACT_RERUNS && std::mem::take(&mut step.has_marker) && !is_in_vain;
+    step.has_seen_marker |= sees_marker;
+    let is_spared = deaths.exact_reruns < EXACT_RERUNS || sees_marker;
     deaths.exact_reruns = if is_spared { deaths.exact_reruns + 1 } else { 0 };
     if !is_spared {
-        let is_last_chance = retries_left == 1 || deaths.charged >= MAX_RETRIES_ON_TAIL;
         if has_rest && (!has_tail || (deaths.has_forgotten_tail && is_last_chance)) {
             if can_go_back {
                 fallback::fall_back(d, id);
@@ -141,6 +148,24 @@ fn is_spared_by_its_inputs(d: &mut Delivery, StepId { job: id, index }: StepId, 
     }
     *deaths_of(d.tables.jobs.named(id), index) = deaths;
     is_spared
+}
+
+impl Job {
+    /// Whether the step's next attempt is to be shown its marker.
+    pub fn sees_marker(&self, index: u64) -> bool {
+        let deaths = self.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
+        deaths.is_some_and(|deaths| deaths.exact_reruns == SEES_MARKER)
+    }
+}
+
+/// The step is changing the outside world. If it has just been shown its marker, this attempt is a retry from now on.
+pub(super) fn note_change(job: &mut Job, index: u64, has_marker: bool) {
+    job.step_mut(index).has_marker = has_marker;
+    if job.sees_marker(index) {
+        let deaths = deaths_of(job, index);
+        (deaths.charged, deaths.exact_reruns) = (deaths.charged.saturating_add(1), 0);
+        deaths.has_forgotten_tail = true;
+    }
 }
 
 /// The actor's worker is ended on purpose. That counts only against limits that were asked for.

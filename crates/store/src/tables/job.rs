@@ -65,6 +65,9 @@ pub struct Step {
     /// Where those begin on which no output depends yet.
     provisional_from: Option<usize>,
     has_redrawn: bool,
+    /// Its latest change to the outside world has left a marker, which it has not been shown.
+    pub(super) has_marker: bool,
+    pub(super) has_seen_marker: bool,
     /// Of what it has submitted, each once, so that a replay that differs can be told what it did before.
     labels: Vec<String>,
     /// What the step made or borrowed, in any attempt.
@@ -438,6 +441,8 @@ impl Step {
             inputs: Vec::new(),
             provisional_from: None,
             has_redrawn: false,
+            has_marker: false,
+            has_seen_marker: false,
             labels: Vec::new(),
             held: Vec::new(),
             is_disowned: false,
@@ -480,6 +485,11 @@ impl Step {
     /// Whether it has been made to forget inputs that its history may depend on.
     pub fn has_redrawn(&self) -> bool {
         self.has_redrawn
+    }
+
+    /// Whether it has been shown a marker of its own, and so may leave out calls that it had made.
+    pub fn has_seen_marker(&self) -> bool {
+        self.has_seen_marker
     }
 
     pub(super) fn add_inputs(&mut self, piece: &[u8], is_provisional: bool) {

@@ -83,6 +83,7 @@ pub enum Record {
         step: StepId,
         piece: Bytes,
         is_provisional: bool,
+        has_marker: bool,
     },
     /// Someone here wants the values of these objects of other shards.
     Want(Vec<ObjectId>),

@@ -48,8 +48,12 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             d.send(task.owner(), Letter::Consumed { task, count });
         }
         Record::Choose { by, ready } => submissions::hold(tables, by, [], Some((Answer::Ready(ready), None))),
-        Record::Inputs { step, piece, is_provisional } => {
-            tables.jobs.named(step.job).step_mut(step.index).add_inputs(&piece, is_provisional)
+        Record::Inputs { step, piece, is_provisional, has_marker } => {
+            let job = tables.jobs.named(step.job);
+            job.step_mut(step.index).add_inputs(&piece, is_provisional);
+            if is_provisional {
+                crashes::note_change(job, step.index, has_marker);
+            }
         }
         Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
         Record::NameRoute(route) => tables.names.route = route,

@@ -74,7 +74,7 @@ def _changing(real: Any, name: str) -> Any:
         else:
             site = questions.site_for(asker[0], name, path, args, keywords)
         source = outside.path_of(first) if name in _MOVERS else None
-        return _Change(name, functools.partial(real, *args, **keywords), path, source).make(Request(site))
+        return _Change(name, functools.partial(real, *args, **keywords), path, source).make(site)
 
     return call
 
@@ -89,7 +89,9 @@ class _Change:
         )
         self._is_exclusive = name in _MAKERS and not exist_ok and not act.keywords.get("dirs_exist_ok")
 
-    def make(self, request: Request) -> Any:
+    def make(self, site: int) -> Any:
+        asks = self._is_exclusive or self._name in _REMOVERS  # It fails if it has been made already.
+        request = Request(site, None if self._is_move else self._path, asks=asks, changes=True)
         done: _Done = request.outcome() if request.is_logged else self._make_now(request)
         if done.token:
             for folder in request.intent.missing_folders:

@@ -163,7 +163,8 @@ def _open_descriptor(frame: FrameType, author: Author, file: Any, flags: int, mo
         made.note(path)
     if is_process:  # A replay has another PID.
         path = path.replace(f"/proc/{getpid()}/", "/proc/self/")
-    request = Request(sites.at(frame, "open", path, flags))
+    asks = bool(flags & os.O_EXCL) or not is_change
+    request = Request(sites.at(frame, "open", path, flags), path, asks=asks, changes=is_change)
     if request.is_logged:
         return _open_again(request.outcome(), path, flags, mode)
     if flags & os.O_EXCL and changes.was_claimed(request, path):
@@ -171,7 +172,7 @@ def _open_descriptor(frame: FrameType, author: Author, file: Any, flags: int, mo
     else:
         flags_now = flags
         if flags & os.O_TRUNC or (flags & os.O_CREAT and not disks.exists(path)):
-            outside.save_news()
+            outside.save_news(path)
     opened: list[_Opened] = []
 
     def entry_of(descriptor: int) -> _Opened:

@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._process import thread
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import disks, maps, outside
+from upwell._worker.inputs import disks, maps, markers, outside
 from upwell._worker.inputs.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -30,6 +30,7 @@ _SHARE_READ = 16
 _MAX_EXPOSED_BYTES = 32 << 20
 """...or once native code is given its number, if it is no larger than this. That code may want little of it."""
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
+_OTHER_USES = 5
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _DESCRIPTORS = "/proc/self/fd"
 
@@ -99,6 +100,9 @@ class Handle:
         self.first_inode = self.inode
         self._name, self._flags, self._token, self._is_real = path, flags, token, is_real
         self._reads, self._writes, self._others = (site_of(kind, path) for kind in ("read", "write", "use"))
+        if markers.is_shown(path):
+            for site in self._reads, self._writes, *(self._others ^ use for use in range(_OTHER_USES)):
+                Recorder.discard(site)
         self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
         self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
         self._is_author = bool(flags & (os.O_TRUNC | os.O_EXCL)) and not flags & os.O_APPEND
@@ -305,7 +309,7 @@ class Handle:
             if not (self._is_exposed and self._is_readable):  # A map may have been written over it since.
                 self._unsure.append((position, None if data is None else bytes(data)))
             return True
-        outside.save_news()
+        outside.save_news(self._name)
         self._go_live(may_create=True)
         return False
 
@@ -417,7 +421,7 @@ class Handle:
             self._unsure.clear()
         if not self._may_be_written() and self._ending is None:
             if not self.is_trace:
-                outside.save_news()
+                outside.save_news(self._name)
             self._go_live(may_create=True)
         elif self._is_readable or is_kept:
             with contextlib.suppress(FileNotFoundError):
@@ -472,7 +476,7 @@ class Handle:
             close_descriptor()
         if is_news and is_unsaved and Recorder.is_recording():
             record(self._token, is_mapped)
-            outside.save()
+            outside.save(self._name, is_done=self._is_author and not is_mapped)
         if is_mapped or self._ending == (True,):
             maps.begin_call()
 

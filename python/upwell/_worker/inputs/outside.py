@@ -17,7 +17,7 @@ from typing import Any, NamedTuple, TypeVar
 from upwell._native import Performer, Recorder
 from upwell._process import attached, thread
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import sites
+from upwell._worker.inputs import markers, sites
 from upwell._worker.inputs.sites import Author
 from upwell._worker.overlap.spawning import here
 
@@ -98,9 +98,12 @@ def fetch(entry: bytes | Summary) -> bytes | None:
 class Request:
     """Making one takes its entries from the log."""
 
-    def __init__(self, site: int) -> None:
+    def __init__(self, site: int, path: str | None = None, *, asks: bool = False, changes: bool = False) -> None:
+        """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
         touch()
-        self._site = site
+        self._site, self._path = site, path
+        if path and markers.is_shown(path):
+            Recorder.discard(site)
         self.was_begun = False
         self.intent: Any = None
         """What the attempt that began the change noted of what it found."""
@@ -110,6 +113,8 @@ class Request:
             past = (pickle.loads(whole),) if (whole := Recorder.fetch(past[0].kept)) else None
         self.is_logged = past is not None
         self._outcome = past[0] if past else None
+        if path:
+            markers.note_request(path, is_logged=self.is_logged, asks=asks, changes=changes)
 
     def outcome(self) -> Any:
         """Of one that is logged."""
@@ -121,7 +126,7 @@ class Request:
         if not self.was_begun:
             self.was_begun, self.intent = True, intent
             record(self._site, _Begun(intent))
-            save()
+            save(self._path, is_done=False)
 
     def carry_out(self, act: Callable[[], Any], entry_of: Callable[[Any], Any] = lambda value: value) -> Any:
         """Logs what `act` raises, or `entry_of` what it returns, and saves that if a change was begun."""
@@ -142,7 +147,7 @@ class Request:
         kept = _store_if_large(whole)
         Recorder.record(self._site, pickle.dumps(_Large(kept)) if kept else whole)
         if self.was_begun:
-            save()
+            save(self._path)
 
 
 def raised(error: Exception) -> _Raised:
@@ -154,23 +159,26 @@ def raised(error: Exception) -> _Raised:
     return _Raised(error)
 
 
-def observe(site: int, act: Callable[[], T]) -> T:
+def observe(site: int, act: Callable[[], T], path: str | None = None) -> T:
     """What `act` returned or raised in an earlier attempt, or else what it does now."""
-    request = Request(site)
+    request = Request(site, path, asks=True)
     return request.outcome() if request.is_logged else request.carry_out(act)  # type: ignore[no-any-return]
 
 
-def save(*, waits: bool = True) -> None:
+def save(path: str | None = None, *, is_done: bool = True, waits: bool = True) -> None:
+    """For the sake of a change, which may be to just one `path`."""
+    has_marker = markers.note_change(path, is_done=is_done)
     if (strand := here.strand) and strand.is_background:
         with strand.turns.mutex:
             strand.record_inputs()
-    Recorder.save(waits=waits)
+    Recorder.save(waits=waits, has_marker=has_marker)
 
 
-def save_news() -> None:
+def save_news(path: str | None = None) -> None:
     """Ahead of a change that may as well be made twice, provided that it is the same change."""
+    markers.note_change(path, is_done=False)
     if (here.strand and here.strand.is_background) or (Recorder.usage() or (1,))[0]:
-        save()
+        save(path, is_done=False)
 
 
 def asker(depth: int = 1) -> tuple[FrameType, Author] | None:

@@ -79,8 +79,8 @@ def _asking(real: Any, name: str) -> Any:
         if is_lazy:
             return _each(site, ask)
         if name not in _OF_PRESENCE:
-            return outside.observe(site, ask)
-        was_there, disk = outside.observe(site, lambda: (ask(), disks.disk_of(path)))
+            return outside.observe(site, ask, path)
+        was_there, disk = outside.observe(site, lambda: (ask(), disks.disk_of(path)), path)
         if not was_there or disks.is_remade(path) or not disks.is_lost(path, disk):
             return was_there
         with unrecorded():  # What was on a lost disk is gone, and must be made again.

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import thread
+from upwell._worker.inputs import markers
 from upwell._worker.overlap.lulls import Lulls
 from upwell._worker.overlap.spawning import here
 from upwell._worker.performance import Performance
@@ -106,6 +107,7 @@ class Overlap(abc.ABC):
     def _forget(self, call: Call) -> None:
         call.is_over = True
         self._lulls.end_call(call.id)
+        markers.end_call(call.id)
         del self._open[call.id]
         if self._is_awaited or self._leaving:  # To take the lock for every call would halve their rate.
             with self._changed:

@@ -50,7 +50,7 @@ class Part:
 
     def __init__(self) -> None:
         self.turns: collections.deque[Entry] = collections.deque()
-        self.readings: collections.deque[Any] = collections.deque()
+        self.readings: collections.deque[Entry] = collections.deque()
         self.tapes: dict[Point, bytearray] = {}
         """By the point at which each begins. A checkpoint begins a new one, since it cuts off the old one's start."""
 
@@ -93,7 +93,7 @@ class Script:
             if entry.strand in skipped:
                 self.has_gaps = True
             elif entry.kind in (READING, MAIL):
-                self.parts[entry.strand].readings.append(entry.detail)
+                self.parts[entry.strand].readings.append(entry)
                 self.mail.update(entry.detail[0] if entry.kind == MAIL else ())
             elif entry.kind == INPUTS:
                 self.parts[entry.strand].tapes.setdefault(entry.point, bytearray()).extend(entry.detail)
@@ -103,10 +103,11 @@ class Script:
 
     def abandon(self, parts: list[Part]) -> None:
         """What is left is not repeated, by this replay or a later one. `parts` are those that strands have taken."""
-        if self.turns:
-            self.record(_RESTART, b"", (0, 0), self.turns[0].place)
+        if places := [left[0].place for left in (self.turns, *(part.readings for part in parts)) if left]:
+            self.record(_RESTART, b"", (0, 0), min(places))
         self.is_abandoned = True
-        for left in self.turns, self.parts, *(each for part in parts for each in (part.turns, part.readings)):
+        self.parts.clear()
+        for left in self.turns, *(each for part in parts for each in (part.turns, part.readings)):
             left.clear()
 
     def now(self) -> float:

@@ -230,7 +230,7 @@ class Strand:
     def recall(self, kind: type[T]) -> T | None:
         if not self.part.readings:
             return None
-        if isinstance(reading := self.part.readings.popleft(), kind):
+        if isinstance(reading := self.part.readings.popleft().detail, kind):
             return reading
         self.turns.diverge(self, "went another way than before")
         return None

@@ -78,7 +78,7 @@ class Turns:
         """Others have been waiting, so the holder is to hand over when it can, and not to come straight back."""
         self.is_restoring = False
         """Strands are being brought back to where a checkpoint found them, which is no part of the script."""
-        self._is_frozen = False
+        self._is_frozen = self._may_differ = False
         self.frozen_by: Strand | None = None
         """The step that is taking a checkpoint as it ends."""
         self._taken, self._taken_at, self._taken_point = 0, 0.0, (0, 0)
@@ -224,7 +224,19 @@ class Turns:
     def diverge(self, strand: Strand | None, how: str) -> None:
         """The node ends the actor, unless that is to go on regardless. It then does so without its script."""
         with self.mutex:
-            self.performer.report_divergence(f"{strand.label} {how}" if strand else how)
+            if not self._may_differ:
+                self.performer.report_divergence(f"{strand.label} {how}" if strand else how)
+            self._abandon_script()
+
+    def go_another_way(self) -> None:
+        """The calling strand has been shown a marker. A loop could not tell whose mail and timers it is given next."""
+        with self.mutex:
+            self._may_differ = True
+            if (strand := here.strand) and strand.loop and (strand.part.turns or strand.part.readings):
+                self._abandon_script()
+
+    def _abandon_script(self) -> None:
+        with self.mutex:
             self.script.abandon([each.part for each in self.strands.values()])
             for each in self.strands.values():
                 each.is_finished = False

@@ -27,11 +27,12 @@ pub(crate) fn prepare_replay(cx: &mut Context, ledger: &Ledger, session: Session
     }
     // One that has just forgotten its inputs is to follow its history in nothing, not even its actor's random numbers.
     let has_history = has_history && !(is_resumed && step.has_redrawn() && step.inputs.is_empty());
+    let sees_marker = job.sees_marker(id.index);
     let parts = step.inputs.chunks(INPUT_BYTES_PER_REPLY).map(Bytes::copy_from_slice);
     let mut items = job.last_items(id.index, yielded);
     for inputs in parts.chain(step.inputs.is_empty().then(Bytes::new)) {
         let items = std::mem::take(&mut items);
-        cx.reply(session, Reply::Replay { task: step.spec.id, inputs, has_history, yielded, items });
+        cx.reply(session, Reply::Replay { task: step.spec.id, inputs, has_history, sees_marker, yielded, items });
     }
 }
 

@@ -149,7 +149,7 @@ impl Replay<'_> {
     pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, digest: Digest) {
         let Some(step) = ledger.tables().step(self.attempt.step) else { return };
         // The calls that it made before it forgot its inputs were not repeated by the attempt that finished, either.
-        let is_excused = step.has_redrawn() && step.progress != Progress::Open;
+        let is_excused = (step.has_redrawn() || step.has_seen_marker()) && step.progress != Progress::Open;
         match (step.progress, self.omission(step).filter(|_| !is_excused)) {
             (_, Some(omission)) => self.judge(cx, ledger, &omission),
             (Progress::Finished(sealed), None) if sealed != digest => self.judge(cx, ledger, &Difference::Reply),

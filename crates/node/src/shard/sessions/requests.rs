@@ -212,11 +212,11 @@ impl Desk<'_> {
                     attempt.branch = branch;
                 }
             }
-            Op::Inputs { piece, is_provisional } => {
+            Op::Inputs { piece, is_provisional, has_marker } => {
                 if let By::Step { step, .. } = by
                     && self.ledger.tables().job(step.job).is_some_and(|job| job.is_open(step.index))
                 {
-                    self.ledger.commit(cx, Record::Inputs { step, piece, is_provisional });
+                    self.ledger.commit(cx, Record::Inputs { step, piece, is_provisional, has_marker });
                 }
             }
             Op::Finish(finish) => {

@@ -87,7 +87,14 @@ impl Player {
             if !step.spec.deterministic {
                 // It is never said to have caught up, since it would then draw its inputs afresh.
                 let inputs = Bytes::from(std::mem::take(&mut step.inputs));
-                replies.push(Reply::Replay { task, inputs, has_history: true, yielded: 0, items: Vec::new() });
+                replies.push(Reply::Replay {
+                    task,
+                    inputs,
+                    has_history: true,
+                    sees_marker: false,
+                    yielded: 0,
+                    items: Vec::new(),
+                });
             }
             let spec = if step.is_cut { step.spec.without_arguments().into() } else { step.spec.clone() };
             let needed = spec.needs.iter().map(|id| values[id].clone()).collect();

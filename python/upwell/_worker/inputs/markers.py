@@ -1,0 +1,105 @@
+"""A *marker* is a file that a step has looked at and then changed, once, with no other change in between or since.
+
+Code often leaves one to tell its next attempt that it has crashed. So a step that keeps ending its own process is shown
+its marker as that is now, before it is made to forget anything else: the times in its calls, or the rows that it wrote.
+"""
+
+from __future__ import annotations
+
+import os
+from typing import Any
+
+from upwell._native import Branch, Recorder
+from upwell._process import process
+from upwell._recording import recall, record, site_of
+
+_MARKER = site_of("marker")
+_MAX_PATHS = 100_000
+
+
+class _Step:
+    def __init__(self, branch: Branch) -> None:
+        self._branch = branch.sibling(_MARKER)
+        """All of its threads have one marker."""
+        self.marker: str | None = None
+        self.ahead: str | None = None
+        """An earlier attempt's marker, until this one comes to it."""
+        self.shown: str | None = None
+        self.asked: set[str] = set()
+        """Since the last change to anything else."""
+        self.changed: set[str] = set()
+        self.spent: set[str] = set()
+        """Each can be no marker, since other changes may rest on what was found there."""
+
+    def catch_up(self) -> None:
+        while past := self._on_tape(recall):
+            self.marker = self.ahead = past[0]
+
+    def set_marker(self, path: str | None) -> None:
+        if path != self.marker:
+            self.marker = self._on_tape(record, path)
+
+    def _on_tape(self, use: Any, *entry: Any) -> Any:
+        outer = Recorder.enter(self._branch)
+        try:
+            return use(_MARKER, *entry)
+        finally:
+            Recorder.enter(outer)
+
+
+_steps: dict[bytes, _Step] = {}
+
+
+def _step() -> _Step | None:
+    if not (branch := Recorder.branch()):
+        return None
+    if not (step := _steps.get(branch.step)):
+        if not (process.actor and process.actor.overlap):
+            _steps.clear()
+        step = _steps[branch.step] = _Step(branch)
+    step.catch_up()
+    return step
+
+
+def end_call(step: bytes) -> None:
+    """For calls that overlap."""
+    _steps.pop(step, None)
+
+
+def is_shown(path: str) -> bool:
+    """Whether to do without what the log says of this path."""
+    if not Recorder.sees_marker() or not (step := _step()):
+        return False
+    if step.ahead == (path := os.path.normpath(path)):
+        step.shown, step.ahead = path, None
+        step.set_marker(None)
+        if process.actor and process.actor.background:
+            process.actor.background.turns.go_another_way()
+    return step.shown == path
+
+
+def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool) -> None:
+    if (step := _step()) and len(step.asked) + len(step.changed) + len(step.spent) < _MAX_PATHS:
+        path = os.path.normpath(path)
+        if is_logged or (changes and path in step.changed):
+            step.spent.add(path)
+        if asks:
+            step.asked.add(path)
+        if changes:
+            step.changed.add(path)
+            step.ahead = None if path == step.ahead else step.ahead
+    elif step:
+        step.asked.clear()
+
+
+def note_change(path: str | None, *, is_done: bool) -> bool:
+    """Of the outside world. Returns whether the step has a marker now."""
+    if not (step := _step()):
+        return False
+    own = step.asked & {path and os.path.normpath(path)}
+    step.spent |= step.asked - own
+    step.asked = own
+    if is_done or not step.ahead:  # Otherwise it is only writing again what it had before its marker.
+        step.ahead = None
+        step.set_marker(next(iter(own - step.spent), None) if is_done else None)
+    return step.marker is not None
