@@ -14,12 +14,13 @@ Tests: `stop_leaves_work_running.py`, `stop_misses_long_queue.py` and `stop_igno
 Protocol: `Query::driver`. An actor's subprocesses now end with it, unless they have a group of their own. A round ends at most
 2,000 tasks in each shard, and after 300 rounds the command says that work may be left.
 
-A subprocess whose parent has gone, as after `sh -c 'server &'`, is no longer a descendant. The script's environment now has
-`UPWELL_JOB`, and `stop` sends a task to the script's node, which kills the orphans that have it: `stop_leaves_orphan_running.py`. A process
-group for each script was begun and dropped, since the one group of all workers is what lets a node end their leftovers when it exits.
+A subprocess whose parent has gone, as after `sh -c 'server &'`, is no longer a descendant. So a job's workers have a mark, which all that they
+start inherits: a number in their limit on file locks, which Linux has long ignored. `stop` ends by sending a task to every node, which kills
+what has the mark and is no worker (`_marks.py`). The mark travels with the job's code, and a detached actor's has none.
 
-## Still open
+Tests: `stop_leaves_orphan_running.py`, `stop_leaves_orphan_of_a_task.py` and `stop_leaves_programs_of_an_ended_job.py`.
 
-The orphans of a task or an actor, of a script that has ended or moved, and those that were given another environment, run until their node
-ends: `tests/bugs/commands/stop_leaves_orphan_of_a_task.py`. A task's worker has no variable for the job, since a detached actor
-has the same one. Adopting orphans would leave zombies in the worker, which then could have no snapshot. It needs a cgroup for each worker.
+Cost: `stop` starts a worker on every node. A job's tasks share no worker with those of its detached actors.
+
+The mark was at first a variable, which a forked child does not show and `env={}` drops. A process group for each script was begun and
+dropped, since the one group of all workers is what lets a node end their leftovers when it exits.

@@ -55,7 +55,8 @@ def extend(parent: Environment, runtime_env: dict[str, Any], attachment: Attachm
 def tenant_of(program: Program) -> tuple[int, int]:
     """Which workers may run the program's code: those that have run no other's, and were started with its variables."""
     variables = program.environment.env_vars
-    return _key_of((program.job, program.environment.key)), _key_of(sorted(variables.items())) if variables else 0
+    tenant = _key_of((program.job, program.environment.key, program.mark))
+    return tenant, _key_of(sorted(variables.items())) if variables else 0
 
 
 def _key_of(value: object) -> int:

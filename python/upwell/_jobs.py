@@ -3,18 +3,19 @@
 from __future__ import annotations
 
 import contextlib
-import functools
 import os
 import signal
 import sys
 import tokenize
+from collections.abc import Callable
+from typing import Any
 
 import upwell
-from upwell import _as_ray, _script
+from upwell import _as_ray, _marks, _script
 from upwell._driver import program_name
 from upwell._native import Failure
 from upwell._printing import Printer, listeners
-from upwell._process import attached
+from upwell._process import Attachment, attached, process
 from upwell._script_output import OUTPUT_TOPIC, Ending, Follower
 from upwell.exceptions import RayError, SessionLost
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -22,6 +23,7 @@ from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 _WARNINGS_PERIOD_S = 1.0
 _STOP_PATIENCE_S = 5.0
 """For one round of stopping a whole job. The command then looks at what is left."""
+_NODE_PATIENCE_S = 15.0
 _DRIVER_DIGITS = 24
 """A job's ID begins with that of the driver that submitted it."""
 
@@ -33,7 +35,9 @@ def submit(argv: list[str]) -> str:
         source = file.read()
     # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
     sys.path[:0] = os.path.dirname(path), _as_ray.FOLDER
-    attached().session.name_program(program_name(path))
+    session, program = attached()
+    session.name_program(program_name(path))
+    process.attachment = Attachment(session, program.changed(mark=_marks.mark_of(session.caller_id)))
     return _script.submit(path, source, argv).hex()
 
 
@@ -67,15 +71,11 @@ def stop(lines: list[str]) -> int:
     """Each line has the kind and the ID of something to end. A script is asked first, so that it saves its output."""
     session, endings = attached().session, []
     work = [(kind, upwell.ObjectRef._from_any_hex(text)) for kind, text in map(str.split, lines)]
-    sweep = None
     for kind, ref in work:
         if kind.startswith("script:"):
-            _, node, pid, driver = kind.split(":")
-            place = NodeAffinitySchedulingStrategy(node, soft=False)
-            there = upwell.remote(num_cpus=0, max_retries=0, scheduling_strategy=place)
-            _asking = there(_ask_to_stop).remote(int(pid))
+            _, node, pid = kind.split(":")
+            _asking = _on(node, _ask_to_stop).remote(int(pid))
             upwell.wait([ref], timeout=_STOP_PATIENCE_S)
-            sweep = functools.partial(there(_kill_orphans).remote, driver)
         if kind == "actor":
             endings.append(session.kill(ref, False))
         else:
@@ -84,8 +84,6 @@ def stop(lines: list[str]) -> int:
     session.flush()
     if endings:
         upwell.wait(endings, num_returns=len(endings), timeout=_STOP_PATIENCE_S if len(work) > 1 else None)
-    if sweep:
-        upwell.wait([sweep()], timeout=_STOP_PATIENCE_S)
     return 0
 
 
@@ -94,22 +92,29 @@ def _ask_to_stop(pid: int) -> None:
         os.kill(pid, _script.STOP_SIGNAL)
 
 
-@upwell.unrecorded()
-def _kill_orphans(driver: str) -> None:
-    """Those in the workers' process group that this job has started, and descend from no worker."""
-    group, parents, mark = os.getpgrp(), {}, f"{_script.JOB_VARIABLE}={driver}".encode()
-    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-        with contextlib.suppress(OSError, ValueError), open(f"/proc/{pid}/stat", "rb") as file:
-            _, parent, its_group, *_ = file.read().rpartition(b")")[2].split()
-            if int(its_group) == group:
-                parents[pid] = int(parent)
-    for pid in parents:
-        root = pid
-        while parents[root] in parents:
-            root = parents[root]
-        with contextlib.suppress(OSError), open(f"/proc/{pid}/environ", "rb") as file:
-            if root != group and mark in file.read().split(b"\0"):
-                os.kill(pid, signal.SIGKILL)
+def sweep(driver: str) -> int:
+    """Ends the programs that a job has left running. Says so, if there were any."""
+    if any(_on_each_node(_marks.kill_leftovers, _marks.mark_of(driver)).values()):
+        print("ended")
+    return 0
+
+
+def _on(node: str, function: Callable[..., Any]) -> Any:
+    place = NodeAffinitySchedulingStrategy(node, soft=False)
+    return upwell.remote(num_cpus=0, max_retries=0, scheduling_strategy=place)(function)
+
+
+def _on_each_node(function: Callable[..., Any], *args: Any) -> dict[str, Any]:
+    """Its results, from those that answer in time."""
+    nodes = [node["NodeID"] for node in upwell.nodes() if node["Alive"]]
+    asked, results = {_on(node, function).remote(*args): node for node in nodes}, {}
+    ready, late = upwell.wait(list(asked), num_returns=len(asked), timeout=_NODE_PATIENCE_S)
+    for ref in late:
+        upwell.cancel(ref)
+    for ref in ready:
+        with contextlib.suppress(RayError):
+            results[asked[ref]] = upwell.get(ref)
+    return results
 
 
 def main(verb: str, address: str, *arguments: str) -> int | str:
@@ -123,6 +128,8 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
                 return wait(arguments[0], follower)
             if verb == "stop":
                 return stop(sys.stdin.readlines())
+            if verb == "sweep":
+                return sweep(arguments[0])
             job = submit(list(arguments))
             print(job, file=sys.stderr if verb == "run" else sys.stdout, flush=True)
             return wait(job, follower) if verb == "run" else 0

@@ -72,11 +72,14 @@ class Program(NamedTuple):
     """Tells this from any other, and is the same on a replay."""
     directory_owners: tuple[int, ...] = ()
     """Of `directory` on the driver's machine, as `_code.planters` has them."""
+    mark: int = 0
+    """Of the submitted job whose stop ends this work: see `_marks`. What is detached has none."""
 
     def changed(self, **fields: Any) -> Program:
         job, namespace, _, environment, group, cores, on_divergence, is_pinned, *_ = program = self._replace(**fields)
         seat = group and (group.id, group.captures)
-        return program._replace(token=repr((job, namespace, environment.key, cores, on_divergence, is_pinned, seat)))
+        traits = job, namespace, environment.key, cores, on_divergence, is_pinned, seat, program.mark
+        return program._replace(token=repr(traits))
 
 
 class Attachment(NamedTuple):

@@ -83,11 +83,13 @@ class ActorClass(Remote, Generic[_Instance]):
         attachment, options = attached(), self._options
         if "recovery" not in options and has_own_recovery(self._code.target) and is_library_calling():
             options = options | {"recovery": "restart"}
+        is_detached = options.get("lifetime") == "detached"
+        if is_detached and attachment.program.mark:
+            attachment = attachment._replace(program=attachment.program.changed(mark=0))
         name, deterministic = options.get("name"), options.get("deterministic", False)
         concurrency = _extras.concurrency_of(options, decode(self._interface).is_async)
         placed = _placement.place_actor(self.__name__, options, attachment)
         interface = decode(self._interface).encode_for(options, concurrency, bool(name or placed.resources))
-        is_detached = options.get("lifetime") == "detached"
         listing = pickle.dumps((interface, deterministic, is_detached))
         if _actor_launch_hook:
             _placement.tell_launch_hook(_actor_launch_hook, self._code.target, placed)

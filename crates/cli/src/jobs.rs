@@ -5,7 +5,7 @@ use std::process::{self, Command, Stdio};
 use std::{io::Write, path::PathBuf, thread};
 
 use upwell_link::KEY_FILE_VARIABLE;
-use upwell_protocol::ObjectId;
+use upwell_protocol::{CallerId, ObjectId};
 
 use crate::args::{Mode, Run, Submit, Wait};
 use crate::error::{At, Error};
@@ -48,7 +48,7 @@ pub fn wait(Wait { job, target }: &Wait, python: &Python) -> Result<(), Error> {
     Err(driver(python, "wait", target)?.arg(job.to_string()).exec()).at(&python.executable)
 }
 
-/// `work` has the kind and ID of each call, task or actor. The kind of a running script's call is `script:NODE:PID:DRIVER`.
+/// `work` has the kind and ID of each call, task or actor. The kind of a running script's call is `script:NODE:PID`.
 /// If the driver fails, it has said why, and this process exits.
 pub fn stop(target: &Target, work: &[(&str, ObjectId)], python: &Python) -> Result<(), Error> {
     let lines: String = work.iter().map(|(kind, id)| format!("{kind} {id}\n")).collect();
@@ -56,6 +56,17 @@ pub fn stop(target: &Target, work: &[(&str, ObjectId)], python: &Python) -> Resu
     _ = child.stdin.take().map(|mut input| input.write_all(lines.as_bytes()));
     let status = child.wait().at(&python.executable)?;
     if status.success() { Ok(()) } else { process::exit(status.code().unwrap_or(1)) }
+}
+
+/// Ends the programs that the job of this driver has left running. Returns whether there were any.
+pub fn sweep(target: &Target, job: CallerId, python: &Python) -> Result<bool, Error> {
+    let mut command = driver(python, "sweep", target)?;
+    let output = command.arg(job.to_string()).stderr(Stdio::inherit()).output().at(&python.executable)?;
+    if output.status.success() {
+        Ok(!output.stdout.is_empty())
+    } else {
+        process::exit(output.status.code().unwrap_or(1))
+    }
 }
 
 fn environment_of(mode: &Mode) -> Option<(&'static str, &'static str)> {

@@ -9,6 +9,7 @@ import sys
 
 from upwell import _as_ray
 from upwell._code import planters
+from upwell._marks import Mark
 from upwell._native import Performer
 from upwell._process import Attachment, Package
 from upwell._worker import gpus
@@ -61,6 +62,8 @@ class Surroundings:
             with contextlib.suppress(OSError):
                 os.chdir(directory)
         self._set_variables(environment.env_vars, folders, directory)
+        if program.mark:
+            Mark(program.mark)
         importlib.invalidate_caches()
         self._is_entered = True
 

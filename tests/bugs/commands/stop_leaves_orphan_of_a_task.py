@@ -1,4 +1,4 @@
-# Bug O7: open.
+# Bug O7: fixed.
 """A task of a submitted job starts a command with `&`, so that the shell which started it has gone. `upwell stop JOB`
 leaves it running. It should end."""
 

@@ -147,7 +147,7 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
     };
     let Some(found) = found else {
         let driver = job.task.caller;
-        if has_run_script(&mut line, driver)? && stop_program(&mut line, driver, |it| jobs::stop(target, it, python))? {
+        if has_run_script(&mut line, driver)? && stop_program(&mut line, driver, target, python)? {
             say("The script had ended. What it had left running has been stopped.");
             return Ok(());
         }
@@ -156,10 +156,10 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
     let host = found.callee.map(|actor| upwell_watch::explain(&mut line, actor.object())).transpose()?;
     let (kind, id) = match host.and_then(|it| it.job.zip(it.node)) {
         Some((host, node)) if host.label == SCRIPT_CLASS => {
-            let script = |pid| format!("script:{node}:{pid}:{}", found.driver);
+            let script = |pid| format!("script:{node}:{pid}");
             let kind = host.pid.or(found.pid).map_or("call".into(), script);
             jobs::stop(target, &[(&kind, found.id), ("actor", host.id)], python)?;
-            stop_program(&mut line, found.driver, |work| jobs::stop(target, work, python))?;
+            stop_program(&mut line, found.driver, target, python)?;
             say("The script has been stopped.");
             return Ok(());
         }
@@ -195,12 +195,8 @@ fn has_run_script(line: &mut Line, driver: CallerId) -> Result<bool, Error> {
 }
 
 /// Ends every task and actor that has this driver, however it came about, but for detached actors and their own.
-/// Returns whether there was any.
-fn stop_program(
-    line: &mut Line,
-    driver: CallerId,
-    stop: impl Fn(&[(&str, ObjectId)]) -> Result<(), Error>,
-) -> Result<bool, Error> {
+/// Then ends the programs that they have started. Returns whether there was anything.
+fn stop_program(line: &mut Line, driver: CallerId, target: &Target, python: &Python) -> Result<bool, Error> {
     let (mut quiet_rounds, mut busy_rounds, mut has_found) = (0, 0, false);
     // What is on its way between two nodes is seen at neither.
     while quiet_rounds < QUIET_ROUNDS {
@@ -214,7 +210,7 @@ fn stop_program(
             .map(|job| (if job.id.is_actor() { "actor" } else { "task" }, job.id))
             .collect();
         if !work.is_empty() {
-            stop(&work)?;
+            jobs::stop(target, &work, python)?;
             has_found = true;
         }
         if is_complete && work.is_empty() {
@@ -226,5 +222,5 @@ fn stop_program(
         }
         thread::sleep(STOP_ROUND_GAP);
     }
-    Ok(has_found)
+    Ok(jobs::sweep(target, driver, python)? || has_found)
 }
