@@ -101,7 +101,7 @@ def test_a_job_outlives_the_node_that_it_was_submitted_at_and_the_one_that_it_ra
 
 
 PRELUDE = """
-    import atexit, ctypes, gzip, io, multiprocessing, os, signal, subprocess, sys, threading, time, upwell
+    import atexit, contextlib, ctypes, gzip, io, multiprocessing, os, signal, subprocess, sys, threading, time, upwell
     square = upwell.remote(lambda number: number * number)
 """
 ENDINGS = {
@@ -120,6 +120,24 @@ ENDINGS = {
     "_exit": "atexit.register(print, 'never')\nprint('once', flush=True)\nos._exit(3)",
     "_exit in a thread": "threading.Timer(0.1, os._exit, [4]).start()\ntime.sleep(600)",
     "exit in C": "libc = ctypes.CDLL(None)\nlibc.printf(b'from C')\nlibc.exit(5)",
+    "_exit in C": "print('once', flush=True)\nctypes.CDLL(None)._exit(3)",
+    "_exit in C, in a finaliser": """
+        class Last:
+            def __del__(self, leave=ctypes.CDLL(None)._exit):
+                print("bye", flush=True)
+                leave(8)
+
+        last = Last()
+    """,
+    "alarm in native code": "print('once', flush=True)\nsignal.setitimer(0, 0.1)\nctypes.PyDLL(None).sleep(600)",
+    "alarm among calls": """
+        upwell.get(square.remote(1))
+        signal.signal(signal.SIGALRM, signal.signal(signal.SIGALRM, print))
+        signal.setitimer(0, 0.1)
+        while True:
+            upwell.get(square.remote(2))
+    """,
+    "SIGTERM from a child": "os.system('echo once; kill $PPID')\ntime.sleep(600)",
     "_exit pickled": "from os import _exit\nprint(upwell.get(upwell.remote(lambda: callable(_exit)).remote()))",
     "slow finaliser": """
         class Slow:
@@ -160,6 +178,13 @@ ENDINGS = {
     "closerange": """
         reading, _ = os.pipe()
         os.closerange(3, 1024)
+        print(os.path.exists(f"/proc/self/fd/{reading}"))
+    """,
+    "loop of close": """
+        reading, _ = os.pipe()
+        for descriptor in range(3, 1024):
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
         print(os.path.exists(f"/proc/self/fd/{reading}"))
     """,
     "shutdown": "upwell.init()\nupwell.shutdown()\nprint(upwell.is_initialized())",

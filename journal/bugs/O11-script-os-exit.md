@@ -6,10 +6,11 @@ thread, and flushes nothing. `os.exec*` runs the program as a child, and finishe
 Tests: `tests/bugs/commands/submit_reruns_script_that_exits.py`, and `tests/test_jobs.py`.
 One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`, and now does so by a signal.
 
-`exit()` in C code finishes the step too.
+`exit()` in C code finishes the step too. So does `_exit()`, which runs no handler: the script's process makes its own copy of that
+function begin with a jump (`crates/python/src/script/traps.rs`). Test: `submit_reruns_script_that_exits_in_c.py`.
 
-## Still open
-
-`_exit()` in C code is taken for a crash: `tests/bugs/commands/submit_reruns_script_that_exits_in_c.py`. No handler runs, and the
-session and the output end with the process. Its node learns the status, but could not save the output. A filter that traps the system
+The node learns the status too, but the session and the last of the output have ended with the process by then. A filter that traps the system
 call would pass to every program that the script starts, and could not be taken off.
+
+Limit: the jump needs x86-64, glibc and a `/proc/self/mem` that can be written, and code that makes the system call itself passes it by. Such
+an end is a crash, as before.

@@ -10,7 +10,11 @@ Tests: four cases of `test_a_job_ends_as_it_would_under_python`, and the two tes
 
 Cost: a script lists its descriptors twice for each snapshot.
 
-## Still open
+A signal from the kernel or a child, as for `signal.alarm` with no handler, was still taken for a kill, and a loop of `os.close` still closed the
+session. Signals that would end the script now have a native handler, of which Python is not told. It ends the script with the signal's status if
+that comes of its own timer, limit or pipe, or from a process of its job ([O7](O7-stop-job.md)). Any other has its default action, and the script is
+recovered. `os.close` passes over the engine's descriptors too.
 
-A signal that the kernel or a child sends, as for `signal.alarm` with no handler, cannot be told from a kill, and is a crash:
-`tests/bugs/commands/submit_reruns_script_that_alarm_ends.py`. A loop of `os.close` over all numbers still closes the session.
+Tests: `tests/bugs/commands/submit_reruns_script_that_alarm_ends.py`, and four more cases of the same test.
+
+Cost: the script's other threads go on for some 20 ms. The thread that spools its output wakes that often.

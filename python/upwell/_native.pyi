@@ -782,10 +782,19 @@ class Spooler:
         result: Outgoing,
         checkpoint: Outgoing | None,
     ) -> None:
-        """How the step is finished, by `end_script` or by C's `exit`. `follower` is a driver and a topic.
+        """How the step is finished, by `end_script`, by C's `exit` or `_exit`, or by a signal of its own.
 
         The buffers of `result` are then replaced by the status, as one byte, and by each file from its offset on.
+        `follower` is a driver and a topic.
         """
+
+    @staticmethod
+    def note_default_action(signal: int) -> None:
+        """The script has taken away its handler, and with it the trap."""
+
+    @staticmethod
+    def lift_traps() -> None:
+        """Lets `_exit` end the process."""
 
     @staticmethod
     def end_script(status: int, is_orderly: bool) -> NoReturn:

@@ -23,7 +23,7 @@ from typing import IO, TYPE_CHECKING, Any, NoReturn
 import upwell
 from upwell._decorator import remote
 from upwell._errors import user_traceback
-from upwell._native import Performer, Recorder
+from upwell._native import Performer, Recorder, Spooler
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._script_output import Output
@@ -36,9 +36,7 @@ if TYPE_CHECKING:
 
 _SIGNALLED = 128
 """Plus the signal's number, as a shell has it."""
-_REQUESTS_TO_END = signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT
-JOB_VARIABLE = "UPWELL_JOB"
-"""By which the programs that a script starts are known, once their parents have gone."""
+_REQUESTS_TO_END = signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2
 STOP_SIGNAL = signal.SIGRTMIN + 6
 _BRIEF_LIFE_S = 60
 _MAX_BRIEF_LIVES = 3
@@ -88,7 +86,6 @@ class Script:
         self._ending = threading.Lock()
         self._handled_signals: set[int] = set()
         self._own_signals: set[int] = set()
-        os.environ[JOB_VARIABLE] = self.driver
         signal.signal(STOP_SIGNAL, lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
         _note_handlers(self._handled_signals)
         _stand_in_for_exits()
@@ -184,30 +181,50 @@ class Script:
 
 
 class _EngineDescriptors:
-    """Those that the script did not open, which `os.closerange` passes over."""
+    """Those that the script did not open, which its `os.close` and `os.closerange` pass over."""
 
     def __init__(self) -> None:
         self._scripts = {0, 1, 2}
         self.after_snapshot(is_restored=False)
-        real_close_range = os.closerange
+        real_close, real_close_range = os.close, os.closerange
+
+        @functools.wraps(real_close)
+        def close(fd: int) -> None:
+            if not self._is_kept(fd) or _is_called_by_engine():
+                real_close(fd)
 
         @functools.wraps(real_close_range)
         def close_range(low: int, high: int, /) -> None:
-            for kept in sorted(self._engines) if process.is_script else ():
-                if low <= kept < high:
+            for kept in sorted(self._engines):
+                if low <= kept < high and self._is_kept(kept):
                     real_close_range(low, kept)
                     low = kept + 1
             real_close_range(low, high)
 
         for module in os, posix:
-            vars(module).update(closerange=close_range)
+            vars(module).update(close=close, closerange=close_range)
+
+    def _is_kept(self, descriptor: int) -> bool:
+        """The engine may have closed it since, and the number may now be the script's."""
+        return process.is_script and descriptor in self._engines and _identity(descriptor) == self._engines[descriptor]
 
     def before_snapshot(self) -> list[int]:
-        self._scripts = _open_descriptors() - self._engines
+        self._scripts = {it for it in _open_descriptors() if not self._is_kept(it)}
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
-        self._engines = _open_descriptors() - self._scripts
+        self._engines = {it: _identity(it) for it in _open_descriptors() - self._scripts}
+
+
+def _identity(descriptor: int) -> tuple[int, int] | None:
+    with contextlib.suppress(OSError):
+        status = os.fstat(descriptor)
+        return status.st_dev, status.st_ino
+    return None
+
+
+def _is_called_by_engine() -> bool:
+    return bool(sys._getframe(2).f_globals.get("__name__", "").startswith("upwell."))
 
 
 @unrecorded()
@@ -223,7 +240,9 @@ def _note_handlers(numbers: set[int]) -> None:
     def set_handler(signalnum: int, handler: Any) -> Any:
         if callable(handler):
             numbers.add(signalnum)
-        return set_for_real(signalnum, handler)
+        earlier = set_for_real(signalnum, handler)
+        Spooler.note_default_action(signalnum)
+        return earlier
 
     vars(signal).update(signal=set_handler)
 
@@ -238,8 +257,8 @@ def _stand_in_for_exits() -> None:
 
     @functools.wraps(real_exit)
     def exit_now(status: int) -> NoReturn:
-        is_engines = sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.")
-        if is_engines or process.script is None:
+        if _is_called_by_engine() or process.script is None:
+            Spooler.lift_traps()
             real_exit(status)
         process.script.end(status, is_orderly=False)
 

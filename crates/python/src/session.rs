@@ -247,8 +247,8 @@ impl Session {
 
     fn exit(&self, py: Python, reason: String) {
         Worker(&self.client).exit(&self.host(py), reason);
-        // SAFETY: it has no preconditions. Unlike `exit`, it runs no library's handlers under the other threads' feet.
-        unsafe { libc::_exit(0) }
+        // Unlike `exit`, it runs no library's handlers under the other threads' feet.
+        crate::script::traps::exit_now(0)
     }
 
     fn name_program(&self, name: String) -> PyResult<()> {

@@ -1,4 +1,4 @@
-# Bug O17: open.
+# Bug O17: fixed.
 """A submitted script sets itself a time limit by `signal.alarm`. That is taken for a crash, so it is run again, and the
 job fails. It should end with the signal's status."""
 

@@ -1,4 +1,4 @@
-# Bug O11: open.
+# Bug O11: fixed.
 """A submitted script ends by `_exit(0)` in C code. That is taken for a crash, so the job fails. It should show the
 output, and exit with 0."""
 

@@ -1,13 +1,16 @@
 //! The end of a submitted script. Its interpreter really ends, so what is left to do after that is done here.
 
+pub mod traps;
+
 use std::io::{self, Read, Write};
 use std::os::fd::{BorrowedFd, RawFd};
 use std::os::unix::fs::FileExt;
-use std::{fs::File, mem, process, ptr, sync::Arc, thread, thread::JoinHandle, time::Duration};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::{fs::File, mem, ptr, sync::Arc, thread, thread::JoinHandle, time::Duration};
 
 use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use upwell_client::{Host, Outgoing, Performer, Plain, Worker};
 use upwell_protocol::{CallerId, ObjectId, TaskId, session::Notice};
 
@@ -16,7 +19,9 @@ use crate::{host::Interpreter, payload::Source, session::Session, text};
 /// As much as a pipe can be made to hold, so that one read empties it.
 const PIPE_BYTES: usize = 1 << 20;
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
-/// A forked child may have been given the lock while another thread had it.
+/// How often the spooler looks for an end that has been trapped.
+const TRAP_CHECK: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
+/// A thread that faults may have the lock itself.
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 /// What Python exits with if it cannot flush its streams.
 const FLUSH_FAILED: u8 = 120;
@@ -33,6 +38,7 @@ unsafe extern "C" {
 
 /// How this process's script is to end, which must be known beforehand, since C code may exit at any moment.
 static ENDING: Mutex<Option<Ending>> = Mutex::new(None);
+static IS_ENDING: AtomicBool = AtomicBool::new(false);
 
 struct Stream {
     pipe: File,
@@ -99,22 +105,33 @@ impl Spooler {
         let (client, step) = (Arc::clone(&session.client), ObjectId::from_bytes(step).task);
         let copy = |payload| Source::new(Some(&client), payload).map(Payload::new);
         let (result, checkpoint) = (copy(result)?, checkpoint.map(copy).transpose()?);
-        let (spooler, pid) = (this.clone().unbind(), process::id());
+        let spooler = this.clone().unbind();
         let follower = (text::parse_id(&follower.0)?, follower.1);
-        let earlier =
-            ENDING.lock().replace(Ending { client, step, follower, pid, spooler, offsets, result, checkpoint });
+        let earlier = ENDING.lock().replace(Ending { client, step, follower, spooler, offsets, result, checkpoint });
         if earlier.is_none() {
             // SAFETY: the handler has the signature that is asked for, and this library is never unloaded.
             unsafe { on_exit(handle_exit, ptr::null_mut()) };
         }
+        traps::set();
         Ok(())
     }
 
     #[staticmethod]
+    fn note_default_action(signal: libc::c_int) {
+        if traps::is_own_kind(signal) {
+            traps::trap_signal(signal);
+        }
+    }
+
+    #[staticmethod]
+    fn lift_traps() {
+        traps::lift();
+    }
+
+    #[staticmethod]
     fn end_script(py: Python, status: u8, is_orderly: bool) {
-        let Some(ending) = ENDING.lock().take() else { return };
         if !is_orderly {
-            ending.report(&Interpreter::new(py), status);
+            end(&Interpreter::new(py), status);
         }
         // SAFETY: this thread has the interpreter's lock, and never returns to Python. The handler only makes system
         // calls, and the last two calls are what `exit` does.
@@ -125,16 +142,29 @@ impl Spooler {
             libc::fflush(ptr::null_mut());
             has_flushed
         };
-        ending.report(&Plain, if has_flushed { status } else { FLUSH_FAILED })
+        end(&Plain, if has_flushed { status } else { FLUSH_FAILED })
     }
 }
 
-/// C code has called `exit`, which has already destroyed this thread's own variables.
+fn end(host: &impl Host, status: u8) -> ! {
+    match Ending::take() {
+        Some(ending) => ending.report(host, traps::status().unwrap_or(status)),
+        None => traps::await_end(),
+    }
+}
+
+fn end_trapped(status: u8) -> ! {
+    // What it leaves running is not ended with its worker.
+    _ = rustix::process::setpgid(None, None);
+    end(&Plain, status)
+}
+
+/// C code has called `exit`.
 extern "C" fn handle_exit(status: libc::c_int, _: *mut libc::c_void) {
-    if let Some(ending) = Ending::take() {
+    if traps::is_script() {
         // SAFETY: it has no preconditions.
         unsafe { libc::fflush(ptr::null_mut()) };
-        _ = thread::Builder::new().spawn(move || ending.report(&Plain, status as u8)).map(JoinHandle::join);
+        traps::handle_exit(status);
     }
 }
 
@@ -172,14 +202,17 @@ extern "C" fn outlast_abort(_signal: libc::c_int) {
 }
 
 fn spool(streams: [Stream; 2], bell: &io::PipeReader) -> [Stream; 2] {
-    let (mut buffer, mut open) = (vec![0; PIPE_BYTES], Vec::from_iter(&streams));
+    let (mut buffer, mut open, mut is_ending) = (vec![0; PIPE_BYTES], Vec::from_iter(&streams), false);
     loop {
         let pipes = open.iter().map(|stream| PollFd::new(&stream.pipe, PollFlags::IN));
         let mut watched: Vec<_> = [PollFd::new(bell, PollFlags::IN)].into_iter().chain(pipes).collect();
-        let is_last = poll(&mut watched, None).is_ok() && !watched[0].revents().is_empty();
+        let is_last = poll(&mut watched, Some(&TRAP_CHECK)).is_ok() && !watched[0].revents().is_empty();
         open.retain(|stream| stream.pass_on(&mut buffer));
         if is_last {
             return streams;
+        }
+        if let Some(status) = traps::status().filter(|_| !is_ending) {
+            is_ending = thread::Builder::new().spawn(move || end_trapped(status)).is_ok();
         }
     }
 }
@@ -216,8 +249,6 @@ struct Ending {
     client: Arc<upwell_client::Session>,
     step: TaskId,
     follower: (CallerId, String),
-    /// A forked child has no part in it.
-    pid: u32,
     spooler: Py<Spooler>,
     offsets: [u64; 2],
     result: Payload,
@@ -225,8 +256,10 @@ struct Ending {
 }
 
 impl Ending {
+    /// Only the first thread to ask gets it.
     fn take() -> Option<Self> {
-        ENDING.try_lock_for(LOCK_PATIENCE)?.take_if(|it| it.pid == process::id())
+        let is_first = traps::is_script() && !IS_ENDING.swap(true, SeqCst);
+        is_first.then(|| ENDING.try_lock_for(LOCK_PATIENCE)?.take()).flatten()
     }
 
     /// As events, in the form that `_script_output.py` gives them.
@@ -252,8 +285,8 @@ impl Ending {
         };
         // The node ends the actor once it has the result. To leave before that is a crash.
         let is_finished = finish().is_some();
+        traps::note_finished();
         while is_finished && worker.next_order(&Plain).is_ok() {}
-        // SAFETY: it has no preconditions.
-        unsafe { libc::_exit(1) }
+        traps::exit_now(1)
     }
 }

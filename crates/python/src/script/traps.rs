@@ -1,0 +1,147 @@
+//! The ways for a script to end that run none of its code: C's `_exit`, and signals that it has brought on itself.
+//!
+//! Only its own process has the session and the last of the output, so that must last until the step is finished. A
+//! trap may interrupt a thread that holds any lock. So it only notes the status, and another thread does the rest.
+
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::SeqCst};
+use std::{mem, process, ptr, thread, time::Duration};
+
+use libc::c_int;
+
+/// Plus the signal's number, as a shell has it.
+const SIGNALLED: c_int = 128;
+/// These come of the script's own timers, limits and pipes, if the kernel sends them.
+const OWN_SIGNALS: [c_int; 5] = [libc::SIGALRM, libc::SIGVTALRM, libc::SIGPROF, libc::SIGXCPU, libc::SIGPIPE];
+const REQUESTS_TO_END: [c_int; 6] =
+    [libc::SIGTERM, libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2];
+/// A thread that a signal has interrupted goes on after this, since the step's end may be waiting for its locks.
+const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
+/// One that has called `_exit` cannot go on, so the process then ends as if it had crashed.
+const EXIT_PATIENCE: Duration = Duration::from_secs(60);
+const NO_STATUS: c_int = -1;
+
+/// A child has the same traps, and no part in the ending.
+static SCRIPT_PID: AtomicU32 = AtomicU32::new(0);
+static STATUS: AtomicI32 = AtomicI32::new(NO_STATUS);
+static IS_FINISHED: AtomicBool = AtomicBool::new(false);
+
+/// Also for a process that has been restored from an image.
+pub fn set() {
+    if SCRIPT_PID.swap(process::id(), SeqCst) == 0 {
+        OWN_SIGNALS.into_iter().chain(REQUESTS_TO_END).for_each(trap_signal);
+    }
+    #[cfg(target_arch = "x86_64")]
+    trap_exit();
+}
+
+/// The engine itself is about to end this process.
+pub fn lift() {
+    SCRIPT_PID.store(0, SeqCst);
+}
+
+pub fn is_script() -> bool {
+    SCRIPT_PID.load(SeqCst) == process::id()
+}
+
+/// Of the first end that has been trapped.
+pub fn status() -> Option<u8> {
+    STATUS.load(SeqCst).try_into().ok()
+}
+
+pub fn note_finished() {
+    IS_FINISHED.store(true, SeqCst);
+}
+
+/// Only if it has its default action. Python is not told, so the script sees no handler.
+pub fn trap_signal(signal: c_int) {
+    // SAFETY: all zeros is a valid action, and the handler has the signature that `SA_SIGINFO` calls for.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        if libc::sigaction(signal, ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_DFL {
+            action.sa_sigaction = handle_signal as *const () as libc::sighandler_t;
+            action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART;
+            libc::sigaction(signal, &action, ptr::null_mut());
+        }
+    }
+}
+
+pub fn is_own_kind(signal: c_int) -> bool {
+    OWN_SIGNALS.contains(&signal)
+}
+
+/// Makes the C library's `_exit` begin with a jump, in this process's copy. Libraries have been linked to it already,
+/// and a filter of system calls would pass to every program that the script starts.
+#[cfg(target_arch = "x86_64")]
+fn trap_exit() -> Option<()> {
+    use std::{fs::OpenOptions, os::unix::fs::FileExt};
+
+    const MOVE_TO_RAX: [u8; 2] = [0x48, 0xb8];
+    const JUMP_TO_RAX: [u8; 2] = [0xff, 0xe0];
+    // SAFETY: both names end with a NUL, and nothing is loaded.
+    let exit = unsafe {
+        let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+        ptr::NonNull::new(libc::dlsym(ptr::NonNull::new(library)?.as_ptr(), c"_exit".as_ptr()))?
+    };
+    let jump = [&MOVE_TO_RAX[..], &(handle_exit as *const () as u64).to_le_bytes(), &JUMP_TO_RAX].concat();
+    let memory = OpenOptions::new().write(true).open("/proc/self/mem").ok()?;
+    memory.write_all_at(&jump, exit.as_ptr() as u64).ok()
+}
+
+pub extern "C" fn handle_exit(status: c_int) -> ! {
+    if is_script() {
+        ask_to_end(status, EXIT_PATIENCE);
+    }
+    exit_now(status)
+}
+
+pub fn exit_now(status: c_int) -> ! {
+    loop {
+        // SAFETY: it has no preconditions.
+        unsafe { libc::syscall(libc::SYS_exit_group, status) };
+    }
+}
+
+extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut libc::c_void) {
+    // SAFETY: the kernel gives valid details, which name a sender unless they are of the kernel's own signal or a
+    // timer's. Only system calls are made.
+    unsafe {
+        let is_own = match (*info).si_code {
+            libc::SI_TIMER => true,
+            1.. => is_own_kind(signal),
+            _ => is_of_this_job((*info).si_pid()),
+        };
+        if is_own && is_script() {
+            return ask_to_end(SIGNALLED + signal, SIGNAL_PATIENCE);
+        }
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+    }
+}
+
+/// By the mark that `_marks.py` gives its processes.
+fn is_of_this_job(pid: libc::pid_t) -> bool {
+    let mark_of = |pid| {
+        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: it writes only to the local variable that it is given.
+        let is_read = unsafe { libc::prlimit(pid, libc::RLIMIT_LOCKS, ptr::null(), &mut limit) } == 0;
+        Some(limit.rlim_cur).filter(|mark| is_read && *mark < limit.rlim_max)
+    };
+    // A sender in another namespace has the number 0.
+    pid.cast_unsigned() == process::id() || (pid > 0 && mark_of(pid).is_some_and(|mark| Some(mark) == mark_of(0)))
+}
+
+/// Returns only if the step has not been finished in time.
+fn ask_to_end(status: c_int, patience: Duration) {
+    _ = STATUS.compare_exchange(NO_STATUS, status & 0xff, SeqCst, SeqCst);
+    thread::sleep(patience);
+    if IS_FINISHED.load(SeqCst) {
+        await_end();
+    }
+}
+
+/// Another thread is ending the script.
+pub fn await_end() -> ! {
+    loop {
+        rustix::event::pause();
+    }
+}
