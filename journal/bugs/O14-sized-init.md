@@ -10,8 +10,7 @@ requires this one.
 
 Cost: the size has no effect while a cluster is running.
 
-## Still open
+The `upwell` command still took `auto` to mean the usual folder, so in a job on any other cluster it needed `--dir`. It connects by an address
+and a key, and a worker knew only its node's socket. A node now gives its workers its address and the path of its key, and `auto` means those.
 
-The `upwell` command itself, but for `run`, takes `auto` to mean the usual folder. So in a job on any other cluster it needs `--dir` or
-`--address`: `tests/bugs/commands/command_in_a_job_misses_its_cluster.py`. It connects by an address and a key, and a worker knows only
-its node's socket. No fix was tried.
+Tests: `command_in_a_job_misses_its_cluster.py`, in the same folder.

@@ -112,6 +112,11 @@ impl Cluster {
         Address::new(self.settings.endpoints.iter().copied().take(MAX_ADDRESS_ENDPOINTS), &self.key)
     }
 
+    /// Whether that is its address, or that of one of its nodes.
+    pub fn is_at(&self, address: &Address) -> bool {
+        *address == self.address() || self.nodes().any(|node| *address == Address::new([node.endpoint], &self.key))
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = LocalNode<'_>> {
         (1..).zip(&self.settings.endpoints).map(|(id, &endpoint)| LocalNode { cluster: self, id: NodeId(id), endpoint })
     }

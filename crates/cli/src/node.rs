@@ -1,7 +1,7 @@
 //! `upwell node`: one node, in the foreground.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
 use upwell_client::Viewing;
@@ -61,6 +61,7 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
         advertise,
         found: founds.then_some(charter),
         contacts,
+        key_file: path::absolute(key_file(args, &key, &dir)).ok(),
         ..common_options(args, key.clone(), python)
     };
     Ok(upwell_runtime::run(options, |listening| {
@@ -109,6 +110,7 @@ fn common_options(args: &Node, key: Key, python: &Python) -> Options {
         found: None,
         contacts: Vec::new(),
         key,
+        key_file: None,
         timeouts: args.timeouts.or_default(),
         store_bytes: share.store_bytes,
         worker_command: python
@@ -156,6 +158,14 @@ fn key_and_dir(args: &Node, port: u16) -> Result<(Key, PathBuf), Error> {
     let earlier = args.dir.is_none().then(|| earlier_dir(args, port, key.fingerprint())).flatten();
     let dir = earlier.unwrap_or_else(|| dir(&format!("-{}", key.fingerprint())));
     Ok((key, dir))
+}
+
+/// The one that [`key_and_dir`] has read.
+fn key_file(args: &Node, key: &Key, dir: &Path) -> PathBuf {
+    args.key_file.clone().unwrap_or_else(|| match args.join {
+        Some(_) => std::env::var_os(KEY_FILE_VARIABLE).map_or_else(|| key.fingerprint().path(), PathBuf::from),
+        None => dir.join("cluster.key"),
+    })
 }
 
 /// The usual folder in which this machine has had a node of the cluster, as its founder or not. A node that chooses its

@@ -1,12 +1,12 @@
 //! The one rule by which every command and script finds its cluster: a flag, or else `UPWELL_ADDRESS`, or else the
-//! cluster that was started on this machine without `--dir`.
+//! cluster that was started on this machine without `--dir`. In a worker's child, `auto` is that worker's cluster.
 
 use std::path::{Path, PathBuf};
 use std::{env, fs, net::SocketAddr};
 
 use clap::Args;
 use serde::{Deserialize, Serialize};
-use upwell_link::{Address, Key};
+use upwell_link::{Address, Key, NODE_ADDRESS_VARIABLE, NODE_KEY_FILE_VARIABLE};
 
 use crate::args::Folder;
 use crate::cluster::Cluster;
@@ -52,15 +52,18 @@ impl Target {
         if let Some(dir) = &self.dir {
             return in_folder(dir);
         }
-        // To `init`, these two words mean something other than an address.
-        let configured = env::var(ADDRESS_VARIABLE).ok().filter(|text| !["", "auto", "local"].contains(&&text[..]));
-        match (self.address.clone(), configured) {
+        let configured = match env::var(ADDRESS_VARIABLE).ok() {
+            Some(text) if text == "auto" => env::var(NODE_ADDRESS_VARIABLE).ok(),
+            // To `init`, that word means a private node.
+            other => other.filter(|text| text != "local"),
+        };
+        match (self.address.clone(), configured.filter(|text| !text.is_empty())) {
             (Some(address), _) => Ok(Found::Address(address)),
             (None, Some(text)) => {
                 // Its folder knows more: the nodes' processes, and their logs.
                 let address = text.parse()?;
-                let usual = in_folder(&Folder::usual()).ok().filter(|usual: &Found| usual.address() == address);
-                Ok(usual.unwrap_or(Found::Address(address)))
+                let usual = Cluster::open(&Folder::usual()).ok().filter(|usual| usual.is_at(&address));
+                Ok(usual.map_or(Found::Address(address), |usual| Found::Folder(usual.into())))
             }
             // One that is down can still say so.
             (None, None) => running_here().map_or_else(|| in_folder(&Folder::usual()), Ok),
@@ -76,13 +79,21 @@ impl Target {
     }
 
     pub fn key_for(&self, address: &Address) -> Result<Key, Error> {
-        Ok(self.key_file.as_deref().map_or_else(|| address.key(), Key::load)?)
+        Ok(self.key_file_for(address).as_deref().map_or_else(|| address.key(), Key::load)?)
+    }
+
+    /// A node's own key does for its workers' children, even if the user has none installed.
+    fn key_file_for(&self, address: &Address) -> Option<PathBuf> {
+        let is_own_node = env::var(NODE_ADDRESS_VARIABLE).is_ok_and(|own| own == address.to_string());
+        let nodes = env::var_os(NODE_KEY_FILE_VARIABLE).map(PathBuf::from).filter(|path| is_own_node && path.exists());
+        self.key_file.clone().or(nodes)
     }
 
     /// A folder's own key does even if the user has none installed.
     pub fn named_key_file(&self) -> Option<PathBuf> {
-        match self.dir.as_ref().and_then(|_| self.find().ok()) {
-            Some(Found::Folder(cluster)) => Some(cluster.key_file()),
+        match self.find() {
+            Ok(Found::Folder(cluster)) if self.dir.is_some() => Some(cluster.key_file()),
+            Ok(Found::Address(address)) => self.key_file_for(&address),
             _ => self.key_file.clone(),
         }
     }

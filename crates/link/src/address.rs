@@ -8,6 +8,9 @@ use crate::{Error, Fingerprint, Key, tls, unhex};
 /// How long the nodes of an address without a fingerprint get to say which cluster they are.
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCAL_PREFIX: &str = "unix:";
+/// What a node tells its workers, so that a command which they run can reach it. Both are empty if it has no port.
+pub const NODE_ADDRESS_VARIABLE: &str = "UPWELL_NODE_ADDRESS";
+pub const NODE_KEY_FILE_VARIABLE: &str = "UPWELL_NODE_KEY_FILE";
 
 /// Holds no secret, so it is safe to print.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -15,7 +15,7 @@ mod error;
 mod key;
 mod spinner;
 
-pub use address::Address;
+pub use address::{Address, NODE_ADDRESS_VARIABLE, NODE_KEY_FILE_VARIABLE};
 pub use error::Error;
 pub use key::{Fingerprint, KEY_FILE_VARIABLE, Key, key_folder};
 pub use rustls;

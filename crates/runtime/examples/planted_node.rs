@@ -39,6 +39,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         found: None,
         contacts: contacts.iter().map(|contact| contact.parse()).collect::<Result<_, _>>()?,
         key: Key::load(Path::new(key_file))?,
+        key_file: None,
         store_bytes: STORE_BYTES,
         worker_command: [python, "-u", "-m", "upwell._worker"].map(Into::into).into(),
         timeouts: Default::default(),

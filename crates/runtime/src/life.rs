@@ -121,7 +121,8 @@ impl<C: Core> Life<C> {
             os::watch(registry, owner, tokens::STOP)?;
         }
         // First, so that it warms up while the disk is read.
-        let mut template = Template::new(options.worker_command.clone(), listening.socket.clone(), mailbox.clone());
+        let variables = options.worker_variables(listening);
+        let mut template = Template::new(options.worker_command.clone(), variables, mailbox.clone());
         template.poll(clock::now());
 
         let mut blobs = Blobs::open(folder.as_ref(), options.store_bytes, mailbox.clone())?;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
-use upwell_link::Key;
+use upwell_link::{Address, Key, NODE_ADDRESS_VARIABLE, NODE_KEY_FILE_VARIABLE};
 use upwell_protocol::codec::FORMAT_VERSION;
 use upwell_protocol::{Charter, NodeId, Peer, Resources, Timeouts};
 
@@ -24,6 +24,8 @@ pub struct Options {
     /// Any nodes of the cluster to join.
     pub contacts: Vec<SocketAddr>,
     pub key: Key,
+    /// Where the commands that its workers run can find that.
+    pub key_file: Option<PathBuf>,
     pub timeouts: Timeouts,
     /// The size of the shared memory. Only the part in use costs anything.
     pub store_bytes: u64,
@@ -34,6 +36,16 @@ pub struct Options {
 }
 
 impl Options {
+    /// By which its workers, and the programs that those start, find this node.
+    pub(crate) fn worker_variables(&self, listening: &Listening) -> Vec<(&'static str, OsString)> {
+        let address = self.key_file.as_ref().map(|_| Address::new([listening.address], &self.key).to_string());
+        vec![
+            ("UPWELL_SOCKET", listening.socket.clone().into()),
+            (NODE_ADDRESS_VARIABLE, address.unwrap_or_default().into()),
+            (NODE_KEY_FILE_VARIABLE, self.key_file.clone().unwrap_or_default().into()),
+        ]
+    }
+
     /// The labels that were given, and those that every node has.
     pub(crate) fn labels_of(&self, me: Peer) -> BTreeMap<String, String> {
         let own = [("ray.io/node-id", me.node.to_string()), ("upwell/ip", me.address.ip().to_string())];

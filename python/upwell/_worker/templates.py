@@ -24,6 +24,8 @@ REQUEST = struct.Struct("<Q")
 """For one worker, with the variables that have this hash. 0 is for none."""
 VARIABLE = "UPWELL_TEMPLATE"
 """Tells a template that another has started: its node's PID, the descriptor for reports, and the node's directory."""
+NODES_VARIABLES = "UPWELL_SOCKET", "UPWELL_NODE_ADDRESS", "UPWELL_NODE_KEY_FILE"
+"""By which a worker's node is found."""
 
 _IDLE_LIFE_S = 60.0
 _MAX_IDLE_TEMPLATES = 8
@@ -164,7 +166,7 @@ class Templates:
         link.setblocking(False)
         early = {name: value for name, value in variables.items() if not is_set_later(name, value)}
         # A program may pass on all of its own variables, and so the socket of another node.
-        own = {"UPWELL_SOCKET": self._variables["UPWELL_SOCKET"], FALLBACK_PATH: os.pathsep.join(sys.path)}
+        own = {name: self._variables[name] for name in NODES_VARIABLES} | {FALLBACK_PATH: os.pathsep.join(sys.path)}
         actions = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)]
         os.set_inheritable(self._reports, True)
         with theirs, _in_root() as directory:

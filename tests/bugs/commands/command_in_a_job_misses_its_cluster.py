@@ -1,20 +1,22 @@
-# Bug O14: open.
-"""A submitted script runs `upwell submit`, on a cluster that is not in the usual folder. That finds no cluster. It
-should use the job's."""
+# Bug O14: fixed.
+"""A submitted script runs `upwell submit` and `upwell status`, on a cluster that is not in the usual folder, and whose
+key is not installed. They find no cluster. They should use the job's."""
 
 from _tools import *
 
 JOB = """
-    import subprocess, sys
+    import json, subprocess, sys
 
     subprocess.run([sys.argv[1], "submit", "--wait", "inner.py"])
+    print(len(json.loads(subprocess.check_output([sys.argv[1], "status", "--json"]))["nodes"]))
 """
 
 
 def main():
     up(1)
+    shutil.rmtree(WORK / "home" / "keys")
     script("inner.py", "print('inner')")
-    return differs(command("submit", "--wait", "--dir", DIR, script("job.py", JOB), UPWELL)[1], "inner\n")
+    return differs(command("submit", "--wait", "--dir", DIR, script("job.py", JOB), UPWELL)[1], "inner\n1\n")
 
 
 run(main)

@@ -37,7 +37,7 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Template {
     command: Vec<OsString>,
-    socket: String,
+    environment: Vec<(&'static str, OsString)>,
     mailbox: Mailbox,
     running: Option<Running>,
     /// The control socket of a template that has just been started, for whoever reads its reports.
@@ -58,11 +58,11 @@ struct Running {
 
 impl Template {
     /// It starts on the first [`Template::poll`].
-    pub fn new(command: Vec<OsString>, socket: String, mailbox: Mailbox) -> Self {
+    pub fn new(command: Vec<OsString>, environment: Vec<(&'static str, OsString)>, mailbox: Mailbox) -> Self {
         let (retry_at, pause, patience) = (Time::default(), FIRST_PAUSE, FIRST_PATIENCE);
         Template {
             command,
-            socket,
+            environment,
             mailbox,
             running: None,
             new_reports: None,
@@ -138,7 +138,7 @@ impl Template {
         let (program, arguments) = self.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
         let (control, input) = UnixStream::pair()?;
         let mut command = Command::new(program);
-        command.args(arguments).stdin(OwnedFd::from(input)).env("UPWELL_SOCKET", &self.socket);
+        command.args(arguments).stdin(OwnedFd::from(input)).envs(self.environment.iter().cloned());
         command.envs(WORKER_ENVIRONMENT.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
         // In a group of its own, it does not hear the Ctrl-C that is meant for the node or for a script.
         command.process_group(0);

@@ -71,6 +71,7 @@ pub fn options(dir: Option<&Path>, key: &Key) -> Options {
         found: Some(Charter { durability: Durability::Disk, copies: 1, retention_s: 1, boot: None }),
         contacts: Vec::new(),
         key: key.clone(),
+        key_file: None,
         store_bytes: STORE_BYTES,
         worker_command: vec!["cat".into()],
         die_with: None,

@@ -16,12 +16,13 @@ from upwell._native import Performer, Recorder, adopt
 from upwell._process import Package, process
 from upwell._worker.inputs import disks
 from upwell._worker.snapshots.writing import TAG, Header
+from upwell._worker.templates import NODES_VARIABLES
 
 if TYPE_CHECKING:
     from upwell._native import Capturer, PastTurns, Restore, Resumed, Run, Session
 
 _RECHECK_S = 2.0
-_NODES_VARIABLES = "UPWELL_SOCKET", "UPWELL_REPLAY", "HOSTNAME"
+_NODES_VARIABLES = *NODES_VARIABLES, "UPWELL_REPLAY", "HOSTNAME"
 
 
 class _Turns(NamedTuple):
