@@ -13,8 +13,10 @@ A script that was stopped had no result, and so no output for a later `upwell wa
 node, and it ends with the status 1: `wait_lacks_output_of_stopped_job.py`. Ending it when its call is cancelled was tried, but the result of a
 cancelled call is always an error.
 
-## Still open
+Output is saved with the script's result. One that kept crashing or being killed had none, nor had one that stayed in native code when it was
+stopped, so a later `upwell wait` showed only the error. The files through which the output passes now have names, in a private folder of the
+machine, until the script ends (`_script_files.py`). If the job has failed, `wait` asks every node for them by a task.
 
-Output is saved with the script's result. One that keeps crashing has none, nor has one that stays in native code for five seconds when it
-is stopped. A later `upwell wait` then shows only the error: `tests/bugs/commands/wait_lacks_output_of_crashed_job.py`. `upwell logs` has the
-latest lines. A script that is killed also loses its last half second. Both need the node to keep the output, in place of the worker.
+Tests: `wait_lacks_output_of_crashed_job.py` and `wait_lacks_output_of_killed_job.py`.
+
+Limit: that is the last 64 MB of each stream, from about the last savepoint on, and it has no copy. `wait` says how much came before.

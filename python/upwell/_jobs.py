@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 import upwell
-from upwell import _as_ray, _marks, _script
+from upwell import _as_ray, _marks, _script, _script_files
 from upwell._driver import program_name
 from upwell._native import Failure
 from upwell._printing import Printer, listeners
@@ -48,12 +48,26 @@ def wait(job: str, follower: Follower) -> int:
         is_ready = upwell.wait([result], timeout=_WARNINGS_PERIOD_S)[0]
         shown = _show_warnings(job[:_DRIVER_DIGITS], shown)
         if is_ready:
-            ending = upwell.get(result)
+            try:
+                ending = upwell.get(result)
+            except RayError:
+                _show_last_output(job[:_DRIVER_DIGITS], follower)
+                raise
             if not isinstance(ending, Ending):
                 raise RayError(f"{job} is the ID of a value, but not of a job")
             result = ending.successor
     follower.finish(ending)
     return bytes(ending.status)[0]
+
+
+def _show_last_output(driver: str, follower: Follower) -> None:
+    """From the machine of the script's last attempt."""
+    with contextlib.suppress(RayError):
+        changes = _on_each_node(_script_files.last_change, driver)
+        if any(changes.values()):
+            read = _on(max(changes, key=changes.__getitem__), _script_files.read)
+            for index in range(2):
+                follower.finish_with_tail(index, *upwell.get(read.remote(driver, index + 1), timeout=_NODE_PATIENCE_S))
 
 
 def _show_warnings(driver: str, shown: int) -> int:

@@ -10,6 +10,7 @@ import tempfile
 import threading
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
+from upwell import _script_files
 from upwell._native import Spooler
 from upwell._objects import get
 from upwell._process import process
@@ -27,8 +28,6 @@ _RELAY_LIMIT_BYTES = 16 << 10
 """In each period, for `upwell logs`."""
 _STREAM_LIMIT_BYTES = 256 << 10
 """In each period. The rest follows later."""
-_STREAM_LAG_BYTES = 64 << 20
-"""A follower that would be further behind waits for the result."""
 _REPEAT_EVERY = 20
 """One event in so many repeats what came before it, since events are lost when a driver changes its node."""
 _LINE_LIMIT_BYTES = 64 << 10
@@ -70,6 +69,15 @@ class Follower:
                 self._show(index, number * _PIECE_BYTES, get(piece))
             self._show(index, len(pieces) * _PIECE_BYTES, bytes(rest))
 
+    def finish_with_tail(self, index: int, offset: int, data: bytes) -> None:
+        """For a script that has died, and so has no `Ending`."""
+        with self._lock:
+            self._is_over = True
+        if (missing_bytes := offset - self._shown[index].seek(0, os.SEEK_END)) > 0:
+            print(f"upwell: {missing_bytes} bytes of the output have not been kept", file=sys.stderr)
+            self._shown[index].truncate(offset)
+        self._show(index, offset, data)
+
     def _show(self, index: int, offset: int, data: bytes) -> None:
         shown, stream = self._shown[index], (sys.stdout, sys.stderr)[index]
         if offset > (size_bytes := shown.seek(0, os.SEEK_END)):
@@ -94,8 +102,8 @@ class Follower:
 class _Stream:
     """One descriptor, so that what extensions and child processes print is kept too. It leads by a pipe to a file."""
 
-    def __init__(self, descriptor: int) -> None:
-        self.descriptor = descriptor
+    def __init__(self, descriptor: int, driver: str) -> None:
+        self.descriptor, self._driver = descriptor, driver
         self.pieces: list[ObjectRef[bytes]] = []
         self.relayed_bytes = self.streamed_bytes = self.kept_from = self.events = 0
         self.divert(b"")
@@ -106,11 +114,11 @@ class _Stream:
 
     @unrecorded()
     def divert(self, rest: bytes) -> None:
-        with tempfile.TemporaryFile() as file:
+        self.file = _script_files.create(self._driver, self.descriptor)
+        with open(self.file, "r+b", closefd=False) as file:
             self.kept_from = file.seek(self.saved_bytes)
             file.write(rest)
             file.truncate()
-            self.file = os.dup(file.fileno())
         self.pipe, writing = os.pipe()
         os.set_blocking(self.pipe, False)
         os.dup2(writing, self.descriptor)
@@ -127,7 +135,7 @@ class Output:
     def __init__(self, session: Session, name: str, run: Run, checkpoint: Outgoing | None) -> None:
         self._session, self._name, self._driver, self._step = session, name, run.driver, run.id
         self._checkpoint = checkpoint
-        self._streams = _Stream(1), _Stream(2)
+        self._streams = _Stream(1, run.driver), _Stream(2, run.driver)
         self._rests: list[bytes] = []
         self._start()
         process.snapshot_hooks.append(self)
@@ -201,6 +209,7 @@ class Output:
             # On the lease, so that it is no part of the history that a re-run is compared with.
             stream.pieces.append(self._session.put_code(dumps(stream.read(stream.saved_bytes, end))))
             self._prepare_ending()
-        if (stale_bytes := size_bytes - _STREAM_LAG_BYTES) > stream.kept_from:
+        if (stale_bytes := size_bytes - _script_files.KEPT_BYTES) > stream.kept_from:
+            # A follower that is further behind waits for the result.
             stream.kept_from = stale_bytes
             ctypes.CDLL(None).fallocate(stream.file, _PUNCH_HOLE, ctypes.c_long(0), ctypes.c_long(stale_bytes))

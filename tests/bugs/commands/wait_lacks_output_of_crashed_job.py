@@ -1,4 +1,4 @@
-# Bug O16: open.
+# Bug O16: fixed.
 """A submitted script prints its progress, and crashes each time. `upwell wait` then shows none of it. It should."""
 
 from _tools import *

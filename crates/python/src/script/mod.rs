@@ -3,10 +3,10 @@
 pub mod traps;
 
 use std::io::{self, Read, Write};
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::{fs::File, mem, ptr, sync::Arc, thread, thread::JoinHandle, time::Duration};
+use std::{fs, fs::File, mem, ptr, sync::Arc, thread, thread::JoinHandle, time::Duration};
 
 use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
@@ -57,6 +57,11 @@ impl Stream {
             }
         }
         count > 0
+    }
+
+    /// Its name is only for the case that the script dies.
+    fn unlink(&self) {
+        _ = fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd())).and_then(fs::remove_file);
     }
 
     fn read_from(&self, offset: u64) -> io::Result<Vec<u8>> {
@@ -280,6 +285,7 @@ impl Ending {
         let finish = || {
             let [out, err] = self.spooler.get().join()?;
             let buffers = [vec![status], out.read_from(self.offsets[0]).ok()?, err.read_from(self.offsets[1]).ok()?];
+            [out, err].iter().for_each(Stream::unlink);
             let checkpoint = self.checkpoint.as_ref().map(|it| it.outgoing(&it.buffers));
             worker.finish(host, &[Ok(self.result.outgoing(&buffers))], checkpoint.as_ref(), None).ok()
         };

@@ -14,6 +14,7 @@ import os
 import stat
 from typing import NamedTuple
 
+from upwell import _script_files
 from upwell._worker.inputs import handles
 
 _MAX_CARRIED_BYTES = 64 << 20
@@ -46,6 +47,7 @@ def _sort() -> tuple[list[_File], list[_File]]:
                 path, position = os.readlink(f"/proc/self/fd/{descriptor}"), os.lseek(descriptor, 0, os.SEEK_CUR)
                 flags &= os.O_ACCMODE | os.O_APPEND | os.O_SYNC
                 files.append(_File(descriptor, path, status, flags, position, os.get_inheritable(descriptor)))
+    files = [it for it in files if not _script_files.is_one(it.path)]  # A script's `Output` sees to those.
     openings = collections.Counter((it.status.st_dev, it.status.st_ino) for it in files)
     held = [it for it in files if _can_be_held(it, openings[it.status.st_dev, it.status.st_ino])]
     return held, [it for it in files if it not in held]
