@@ -16,7 +16,7 @@ configuration change is a protobuf inside a log entry, which would put network b
 - The library is never ticked. Our own timers call `campaign` and `ping`, so a seed replays exactly.
 - A join and the council that seats the joiner are one entry. Otherwise there is a moment at which three nodes have
   joined and killing the founder stops them all.
-- When most seats have ended, all of the council's nodes run one round of Paxos for the next version. One good disk
+- When most seats have ended, all of the council's nodes, or a majority that are [sure](bugs/S6-machine-never-returns.md) of their disks, run one round of Paxos for the next version. One good disk
   among those that accepted a delta is enough to keep it.
 - A cluster of one or two machines seats every node. A larger one seats one for each machine, even while only two are up.
 - Four nodes have four voters, not three. That tolerates no more deaths, but each commit is on three disks.

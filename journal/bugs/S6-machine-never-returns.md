@@ -4,40 +4,46 @@
 on the missing one waited for ever, and `upwell forget` was refused.
 
 **Cause.** A council's recovery needed every voter, and a shard needed an offer from each of its last copies. Both were there to outvote
-one old disk, which takes fewer.
+old disks, and no node knew whether its own was one.
 
 **Fix.**
-- A recovery needs a quorum that meets every majority in more than one machine: four of five, three of four, all of three. Promises now go
-  to disk, since two quorums may differ. Any voter may convene. See [A3](A3-four-of-five.md).
-- A shard goes on from two sound offers, 3 s after the last, or from one copy that has not restarted.
+- Before a node vouches for anything, it notes how far its disk goes in a file in `/dev/shm` (`node/src/watermarks.rs`). No copy of the disk has
+  these *watermarks*, and they end with the machine's boot. A later life whose disk reaches them is *sure* to have lost nothing.
+- A recovery needs a majority of voters that are sure, or else all of them. Promises go to disk, since two quorums may differ. Any voter may
+  convene. See [A3](A3-four-of-five.md).
+- A shard goes on from one copy that is sure, or else from the furthest of all. That holds for both kinds of durability.
 - Nodes come back one by one, and each used to shorten the list of last copies, until it named only the missing node and one other. So
   when a copy has restarted unnoticed, or all voters have, the backups must be proven again before the shard saves. Until then the list stays.
-- Where that is not enough, `upwell forget NODE` says that the node is gone, and needs no view. Half of the voters then go on, and
-  a shard goes on from any one copy.
+- Where that is not enough, the voters log whom they wait for. `upwell forget NODE` says that the node is gone, and needs no view. Half of the
+  voters then go on, and a shard goes on from any one copy.
 
-**Tests.** `cluster/power_cut_one_machine_gone.py` and `power_cut_one_copy_gone.py`; `after_a_power_cut_every_shard_goes_on…` and its
-neighbours in the coordinator. The simulator's `--outage` loses a machine in a power cut, with or without an old disk
-elsewhere. The models of recovery and of replication have the new rules, and check them with a bad disk.
+**Tests.** In `cluster/`: `all_killed_one_of_three_gone.py`, `memory_durability_one_machine_gone.py`, `two_old_disks_outvote_a_late_one.py`, and with
+`upwell forget` `power_cut_one_machine_gone.py` and `power_cut_one_copy_gone.py`. In the coordinator, `after_all_are_killed_every_shard_goes_on…` and its
+neighbours. The simulator's `--outage` has a machine that never returns, and one old disk or two. Both models check the rules with two bad disks.
 
-**Cost.** A sync for each promise, and one more view before a shard saves after such a restart (not measured). The coordinator's file and
-messages have changed. Accepting no longer depends on which incarnation promised, so that rule and its tests are gone.
+**Cost.** A write to `/dev/shm` whenever a copy's log grows, a sync for each promise, and one more view before a shard saves after such a restart
+(none measured). A page of `/dev/shm` for each node, until `upwell down`, a reboot, or a thousand newer ones. The coordinator's file and messages have changed.
 
-**A first attempt** took two offers as enough and did no more. It failed even with five nodes, for the shortened list.
+**A fix that was undone.** It went on from any two copies 3 s after the last offer, and from four voters of five, which outvotes one old disk.
+But two old disks then wrote over a good one that was late. With `memory` durability, so did two machines that had lost power. The model and the
+simulator had been made to excuse the second. Waiting had lost neither, so that was a weaker promise. The excuses are gone.
 
-**Still open.** Two voters of three (`cluster/power_cut_one_of_three_gone.py`) need `upwell forget`, since one of two disks may be old. So does a shard with one copy on the missing machine
-and another on an empty disk. Two old disks now outvote a good one that is over 3 s late, where before it was waited for.
-Going on with two of three after a timeout would fork the history in silence if one disk were old, the other had
-been left behind, and the third were only late.
+**Not taken.** A boot ID in the folder does not show that the folder was put back from a copy. A mark that a clean stop leaves on the disk is
+copied with it, and says nothing of what later lives have promised.
+
+**Still open.** After the machines themselves have restarted, a voter or a copy that stays away is waited for, until `upwell forget`
+(`cluster/power_cut_one_of_three_gone.py`). So it is in a container that has been given a new `/dev/shm`. No rule can do better and keep the data.
+Take a shard on A, B and C, and two runs:
+1. Power fails at time *t*. All return with their own disks, but for C, which is gone.
+2. The disks of A and B are copied at *t*, block by block. The shard saves a record, which touches no other disk. Power fails. A and B return with the copies, and C is late.
+
+Until C returns, every node has the same disk and memory in both runs, and hears the same. So a rule that goes on in the first does so in the second, and
+answers without a saved record that C still has. With `memory` durability no copies are needed: A and B lose a mirrored record with their power, while
+C is only killed. For voters, read a view that the smallest majority has committed. A longer timeout changes nothing, as C may be later still.
+Going on would be right far more often than wrong. But waiting costs one command, and the other mistake cannot be undone, so we keep the data.
+
 The model does not cover exactly half of the voters going on.
 
 **Found later: the IDs of a forgotten node were refused.** After `upwell forget`, `ObjectRef.from_hex` raised `ValueError` for every ID that
 the node's shard owns, though the shard lives on. The client took the list of nodes, which leaves out the forgotten, for the list of shards.
 `Reply::Cluster` now has the shards too, which is a change of protocol. `cluster/id_of_a_forgotten_node.py` shows it.
-
-**Found later: `memory` durability still waited.** With every node killed and one staying down, each shard that had a copy on it waited
-for that node or for `upwell forget`, which broke B9. Two offers were not trusted, since what was only mirrored might be on the third
-alone. That takes both machines to have lost power or a disk, and nothing tells it from a power cut everywhere, in which the last
-milliseconds may go anyway. So two offers are now enough in both modes. The price is that case: two machines lose power while the third
-is killed and stays away, and the last milliseconds are lost where waiting would have kept them. Nothing saved is.
-Tests: `cluster/memory_durability_one_machine_gone.py`, `two_usable_copies_of_three_are_enough…` in the coordinator, and
-`in_memory_two_copies_of_three…` in the model. The model and the simulator excuse that one case too.

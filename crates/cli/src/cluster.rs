@@ -132,6 +132,7 @@ impl Cluster {
         if self.nodes().any(|node| TcpStream::connect_timeout(&node.endpoint, CONNECT_TIMEOUT).is_ok()) {
             return Ok(());
         }
+        upwell_runtime::remove_watermarks(self.key.fingerprint());
         let installed = self.key.fingerprint().path();
         unless_missing(fs::remove_file(&installed)).at(&installed).map(drop)
     }

@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 use upwell_protocol::coordination::{Ancestry, Body, ClusterId, Message, Position, Request};
 use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
-    Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, Room, ShardChange, Time, Timeouts, View, earliest,
+    Charter, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, Time, Timeouts, View,
+    earliest,
 };
 
 use crate::ancestry::{self, Kinship};
@@ -99,6 +100,12 @@ impl Coordinator {
         };
         coordinator.work(now);
         coordinator
+    }
+
+    /// For a node that knows its file to have all that these lives had.
+    pub fn heir_of(mut self, lives: &[Incarnation]) -> Self {
+        self.office.lives.extend(lives);
+        self
     }
 
     pub fn handle_message(&mut self, now: Time, from: Peer, message: Message) {

@@ -99,8 +99,8 @@ impl Leader {
             }
             Request::Room(peer, room) => self.has_news |= self.rooms.insert(peer, room) != Some(room),
             Request::Drain(peer) => self.has_news |= view.duty(peer.node) == Duty::Working && self.drains.insert(peer),
-            Request::Change(ShardChange::Offer { shard, version, from, reach, damaged }) => {
-                self.has_news |= self.offers.record(now, view, shard, Offer { from, reach, damaged, version });
+            Request::Change(ShardChange::Offer { shard, version, from, reach, damaged, is_sure }) => {
+                self.has_news |= self.offers.record(view, shard, Offer { from, reach, damaged, is_sure, version });
             }
             Request::Change(ShardChange::Evict { shard, copy, .. })
                 if !self.may_evict(now, view, shard, copy, delays) => {}
@@ -126,7 +126,7 @@ impl Leader {
     pub fn poll(&mut self, now: Time, state: &State, delays: &Delays, outbox: &mut Outbox) {
         let view = &state.view;
         self.inquest.poll(now, self.me, state, delays, outbox);
-        self.has_news |= self.evictions.poll(now) | self.offers.poll(now);
+        self.has_news |= self.evictions.poll(now);
         let Some(founder) = view.members.get(&view.registry.home()).filter(|founder| !founder.alive) else {
             self.next_founder_call = None;
             return;
@@ -183,13 +183,7 @@ impl Leader {
     /// `can_propose` is false while an earlier proposal is under way.
     pub fn deadline(&self, can_propose: bool) -> Option<Time> {
         let plan = self.plan_due().filter(|_| can_propose);
-        earliest([
-            plan,
-            self.inquest.deadline(),
-            self.evictions.deadline(),
-            self.offers.deadline(),
-            self.next_founder_call,
-        ])
+        earliest([plan, self.inquest.deadline(), self.evictions.deadline(), self.next_founder_call])
     }
 
     fn plan_due(&self) -> Option<Time> {

@@ -1,7 +1,7 @@
 //! A node's part in the council, if it has any: its seat, the leader's desk, and the recovery of a lost majority.
 
 use upwell_protocol::coordination::{CouncilId, Position, RaftMessage, RecoveryMessage, State};
-use upwell_protocol::{NodeInfo, Peer, Time, Timeouts, earliest};
+use upwell_protocol::{Incarnation, NodeInfo, Peer, Time, Timeouts, earliest};
 
 use crate::council::Seat;
 use crate::delays::Delays;
@@ -16,6 +16,8 @@ pub(crate) struct Office {
     timeouts: Timeouts,
     /// It outlasts councils and leaders.
     pub delays: Delays,
+    /// The earlier lives that had nothing which this one lacks.
+    pub lives: Vec<Incarnation>,
     seat: Option<Seat>,
     pub leader: Option<Leader>,
     pub recovery: Option<Recovery>,
@@ -23,7 +25,7 @@ pub(crate) struct Office {
 
 impl Office {
     pub fn new(timeouts: Timeouts) -> Self {
-        Office { timeouts, delays: Delays::default(), seat: None, leader: None, recovery: None }
+        Office { timeouts, delays: Delays::default(), lives: Vec::new(), seat: None, leader: None, recovery: None }
     }
 
     pub fn is_seated(&self) -> bool {
@@ -82,7 +84,7 @@ impl Office {
         outbox: &mut Outbox,
     ) {
         let Some(recovery) = &mut self.recovery else { return };
-        recovery.note_standing(now, standing(self.seat.as_ref()));
+        recovery.note_standing(now, standing(self.seat.as_ref()), &self.lives);
         recovery.handle_message(now, from, position, message, ledger, outbox);
         // A node that has promised must leave the council's Raft group for good.
         if ledger.promised().is_some() {
@@ -92,7 +94,7 @@ impl Office {
 
     pub fn poll_recovery(&mut self, now: Time, contacts_agree: bool, ledger: &mut Ledger, outbox: &mut Outbox) {
         if let Some(recovery) = &mut self.recovery {
-            recovery.note_standing(now, standing(self.seat.as_ref()));
+            recovery.note_standing(now, standing(self.seat.as_ref()), &self.lives);
             recovery.poll(now, contacts_agree, ledger, outbox);
         }
     }

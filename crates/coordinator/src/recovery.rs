@@ -1,11 +1,11 @@
 //! Carrying on after restarts have left a council without a leader.
 //!
 //! A restarted voter's disk may be old or empty, so a majority of such disks proves nothing. Instead a *quorum* of the
-//! council's nodes, in whatever lives they now have, takes part in one round of Paxos for the next version. It is so
-//! large that it meets every majority in more than one machine: four voters of five, three of four, or all of fewer.
-//! A good disk then reveals a delta that may have been committed, and that delta is decided again. When there is none,
-//! the decision is a new council of those that took part. A disk that remembers an earlier council gets nowhere, since
-//! the others answer with the later state instead of a promise.
+//! council's nodes, in whatever lives they now have, takes part in one round of Paxos for the next version. That is all
+//! of them, or else a majority that are *sure* to have lost nothing since they were seated. A good disk then reveals a
+//! delta that may have been committed, and that delta is decided again. When there is none, the decision is a new
+//! council of those that took part. A disk that remembers an earlier council gets nowhere, since the others answer with
+//! the later state instead of a promise.
 //!
 //! A promise costs a voter its seat. So none is asked for until a quorum has said that it is *stranded*.
 
@@ -15,7 +15,8 @@ use std::sync::Arc;
 use upwell_protocol::coordination::{
     Ballot, Body, Council, CouncilId, Delta, Position, Proposal, Rank, RecoveryMessage, State,
 };
-use upwell_protocol::{Durability, Duration, NodeId, NodeInfo, Peer, Time, Timeouts};
+use upwell_protocol::events::LogEvent;
+use upwell_protocol::{Duration, Incarnation, NodeId, NodeInfo, Peer, Time, Timeouts};
 
 use crate::{ledger::Ledger, outbox::Outbox, plan, random::Random};
 
@@ -24,6 +25,8 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const MOVED_AFTER: Duration = Duration::from_millis(2000);
 /// A founder whose disk says that it is alone listens this long for a cluster that knows better.
 const LONE_GRACE: Duration = Duration::from_millis(1000);
+/// Machines seldom start at the same moment, so a shorter wait for one is not worth a warning.
+const NOTABLE_WAIT: Duration = Duration::from_secs(10);
 /// How long a node leaves the floor to another convener. It doubles each time that its own ballot is outbid.
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_millis(1600);
@@ -48,7 +51,7 @@ struct Attempt {
     base: Position,
     promises: BTreeMap<NodeId, Promise>,
     delta: Option<Arc<Delta>>,
-    accepted_by: BTreeSet<NodeId>,
+    accepted_by: BTreeSet<Peer>,
     next_send: Time,
 }
 
@@ -58,6 +61,8 @@ struct Holder {
     seat_last_heard: Time,
     /// The later life that now stands for the seat.
     successor: Option<Peer>,
+    /// The latest life that is known to have lost nothing since the seat's.
+    sure: Peer,
     /// When it last said that it is stranded, and whether it was still seated.
     stranded: Option<(Time, bool)>,
     /// An operator has said that it will not return, and it has not been heard since.
@@ -68,6 +73,11 @@ impl Holder {
     fn peer(&self) -> Peer {
         self.successor.unwrap_or(self.seat)
     }
+
+    /// If it has lately said that it is stranded, whether it was still seated.
+    fn answer(&self, now: Time, timeouts: Timeouts) -> Option<bool> {
+        self.stranded.filter(|(at, _)| now - *at < timeouts.failure).map(|(_, is_seated)| is_seated)
+    }
 }
 
 /// One node's part in the recovery of one council. Any that reaches a quorum may convene it.
@@ -76,13 +86,14 @@ pub(crate) struct Recovery {
     council: Council,
     timeouts: Timeouts,
     random: Random,
-    safe_quorum: usize,
+    is_sure: bool,
     started: Time,
     holders: Vec<Holder>,
     /// And since when.
     standing: (Standing, Time),
     next_canvass: Time,
     quorum_since: Option<Time>,
+    logged_absent: Vec<NodeId>,
     pause: Duration,
     paused_until: Time,
     attempt: Option<Attempt>,
@@ -93,18 +104,20 @@ pub(crate) struct Recovery {
 impl Recovery {
     /// `None` unless this node, in some life, has a seat on the state's council.
     pub fn new(now: Time, info: &NodeInfo, state: &State, timeouts: Timeouts, seed: u64) -> Option<Self> {
-        let holder = |&seat| Holder { seat, seat_last_heard: now, successor: None, stranded: None, is_gone: false };
+        let holder =
+            |&seat| Holder { seat, seat_last_heard: now, successor: None, sure: seat, stranded: None, is_gone: false };
         state.council.includes(info.peer.node).then(|| Recovery {
             info: info.clone(),
             council: state.council.clone(),
             timeouts,
             random: Random::new(seed),
-            safe_quorum: safe_quorum(state),
+            is_sure: false,
             started: now,
             holders: state.council.seats.iter().map(holder).collect(),
             standing: (Standing::Led, now),
             next_canvass: now,
             quorum_since: None,
+            logged_absent: Vec::new(),
             pause: FIRST_PAUSE,
             paused_until: now,
             attempt: None,
@@ -113,7 +126,8 @@ impl Recovery {
         })
     }
 
-    pub fn note_standing(&mut self, now: Time, standing: Standing) {
+    pub fn note_standing(&mut self, now: Time, standing: Standing, forebears: &[Incarnation]) {
+        self.is_sure = self.council.seats.iter().any(|seat| forebears.contains(&seat.incarnation));
         if standing != self.standing.0 {
             self.standing = (standing, now);
         }
@@ -150,8 +164,8 @@ impl Recovery {
         let holder = self.holders.iter_mut().find(|holder| holder.peer() == from);
         match (message, holder) {
             (RecoveryMessage::Canvass, _) if is_stranded => {
-                let is_seated = self.standing.0 != Standing::Unseated;
-                outbox.send(from.address, Body::Recovery(RecoveryMessage::Stranded { is_seated }));
+                let (is_seated, is_sure) = (self.standing.0 != Standing::Unseated, self.is_sure);
+                outbox.send(from.address, Body::Recovery(RecoveryMessage::Stranded { is_seated, is_sure }));
             }
             (RecoveryMessage::Prepare(asked), _) if is_stranded => {
                 let (ballot, accepted) = (ledger.promise(asked, outbox), ledger.accepted().cloned());
@@ -167,7 +181,12 @@ impl Recovery {
                 ledger.accept(Proposal { rank: Rank::Ballot(ballot), delta }, outbox);
                 outbox.send_when_synced(from.address, Body::Recovery(RecoveryMessage::Accepted(ballot)));
             }
-            (RecoveryMessage::Stranded { is_seated }, Some(holder)) => holder.stranded = Some((now, is_seated)),
+            (RecoveryMessage::Stranded { is_seated, is_sure }, Some(holder)) => {
+                holder.stranded = Some((now, is_seated));
+                if is_sure {
+                    holder.sure = from;
+                }
+            }
             (RecoveryMessage::Promise { ballot, info, accepted }, Some(_)) => match &mut self.attempt {
                 Some(attempt) if ballot == attempt.ballot => {
                     attempt.promises.insert(from.node, Promise { info: *info, version: position.version, accepted });
@@ -177,7 +196,7 @@ impl Recovery {
             },
             (RecoveryMessage::Accepted(ballot), Some(_)) => {
                 if let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.ballot == ballot) {
-                    attempt.accepted_by.insert(from.node);
+                    attempt.accepted_by.insert(from);
                 }
             }
             _ => {}
@@ -190,8 +209,8 @@ impl Recovery {
         self.note_sender(now, self.info.peer, state.position());
         // A voter that is alone because the other was forgotten still has that one among its contacts.
         let is_unopposed = contacts_agree || state.view.members.len() > 1;
-        let is_sure = self.holders.len() > 1 || (is_unopposed && now - self.started >= LONE_GRACE);
-        if !is_sure || !self.is_stranded(now) {
+        let may_act = self.holders.len() > 1 || (is_unopposed && now - self.started >= LONE_GRACE);
+        if !may_act || !self.is_stranded(now) {
             (self.next_check, self.quorum_since) = (None, None);
             return;
         }
@@ -200,23 +219,26 @@ impl Recovery {
             self.holders.iter().for_each(|it| outbox.send(it.peer().address, Body::Recovery(RecoveryMessage::Canvass)));
         }
         self.next_check = Some(self.next_canvass);
-        let (quorum, Some(present)) = (self.quorum(), self.may_convene(now)) else { return };
+        let Some(present) = self.may_convene(now) else { return self.log_wait(now, outbox) };
 
         self.attempt.take_if(|attempt| attempt.base != state.position());
-        let attempt = self.attempt.get_or_insert_with(|| {
+        let mut attempt = self.attempt.take().unwrap_or_else(|| {
             self.last_round = self.last_round.max(ledger.promised().map_or(0, |ballot| ballot.round)) + 1;
             Attempt::new(now, Ballot { round: self.last_round, convener: self.info.peer.incarnation }, state.position())
         });
-        if attempt.delta.is_none() && present.iter().all(|peer| attempt.promises.contains_key(&peer.node)) {
+        let has_promised = |peer: &Peer| attempt.promises.get(&peer.node).is_some_and(|it| it.info.peer == *peer);
+        if attempt.delta.is_none() && present.iter().all(has_promised) {
             attempt.choose(now, &state, self.info.peer, self.random.draw());
         }
-        if let Some(delta) = attempt.delta.clone().filter(|_| attempt.accepted_by.len() >= quorum) {
+        let is_decided = self.is_quorum(&Vec::from_iter(attempt.accepted_by.iter().copied()));
+        if let Some(delta) = attempt.delta.clone().filter(|_| is_decided) {
             ledger.commit(delta, outbox);
             self.next_check = Some(now);
         } else if now >= attempt.next_send {
             attempt.next_send = self.next_canvass;
             present.into_iter().for_each(|peer| attempt.ask(peer, outbox));
         }
+        self.attempt = Some(attempt);
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -234,21 +256,34 @@ impl Recovery {
     }
 
     /// Whoever is gone, it meets every majority.
-    fn quorum(&self) -> usize {
-        let expected = self.holders.iter().filter(|holder| !holder.is_gone).count();
-        expected.clamp(self.holders.len() + 1 - self.council.majority(), self.safe_quorum)
+    fn is_quorum(&self, peers: &[Peer]) -> bool {
+        let (majority, is_in) = (self.council.majority(), |holder: &Holder| peers.contains(&holder.peer()));
+        let present = || self.holders.iter().filter(|holder| is_in(holder));
+        let is_everybody = self.holders.iter().all(|holder| holder.is_gone || is_in(holder));
+        (is_everybody && present().count() + majority > self.holders.len())
+            || present().filter(|holder| holder.peer() == holder.sure).count() >= majority
     }
 
     /// If so, returns the nodes that are stranded too. They are a quorum, and the rest have been given time to turn up.
     fn may_convene(&mut self, now: Time) -> Option<Vec<Peer>> {
-        let answer = |holder: &Holder| holder.stranded.filter(|(at, _)| now - *at < self.timeouts.failure);
+        let answer = |holder: &Holder| holder.answer(now, self.timeouts);
         let present: Vec<_> = self.holders.iter().filter(|holder| answer(holder).is_some()).map(Holder::peer).collect();
         // While all of them have their seats, an election does as well, if they are a majority.
-        let has_lost_seats = self.holders.iter().filter_map(answer).any(|(_, is_seated)| !is_seated);
+        let has_lost_seats = self.holders.iter().filter_map(answer).any(|is_seated| !is_seated);
         let is_needed = has_lost_seats || present.len() < self.council.majority();
-        self.quorum_since = (is_needed && present.len() >= self.quorum()).then(|| self.quorum_since.unwrap_or(now));
+        self.quorum_since = (is_needed && self.is_quorum(&present)).then(|| self.quorum_since.unwrap_or(now));
         let has_waited = now - self.quorum_since? >= self.timeouts.failure || present.len() == self.holders.len();
         (has_waited && now >= self.paused_until).then_some(present)
+    }
+
+    fn log_wait(&mut self, now: Time, outbox: &mut Outbox) {
+        let absent = self.holders.iter().filter(|it| !it.is_gone && it.answer(now, self.timeouts).is_none());
+        let absent: Vec<_> = absent.map(|holder| holder.seat.node).collect();
+        let is_notable = self.quorum_since.is_none() && now - self.standing.1 >= NOTABLE_WAIT;
+        if is_notable && (1..self.council.majority()).contains(&absent.len()) && absent != self.logged_absent {
+            self.logged_absent.clone_from(&absent);
+            outbox.log(LogEvent::AwaitsVoters(absent));
+        }
     }
 
     /// Another convener has the higher ballot. The two may not hear each other, so the pause is drawn.
@@ -259,15 +294,6 @@ impl Recovery {
             self.pause = (self.pause * 2).min(LONGEST_PAUSE);
         }
     }
-}
-
-/// The fewest voters that meet every majority outside any one machine. Where nothing is written, no disk is good.
-fn safe_quorum(State { council, view, .. }: &State) -> usize {
-    let machines: Vec<_> =
-        council.seats.iter().map(|it| view.members.get(&it.node).map(|it| &it.info.machine)).collect();
-    let most_on_one = machines.iter().map(|machine| machines.iter().filter(|other| *other == machine).count()).max();
-    let spare = (council.majority() - 1).saturating_sub(most_on_one.unwrap_or(0));
-    council.seats.len() - if view.charter.durability == Durability::None { 0 } else { spare }
 }
 
 impl Attempt {

@@ -7,7 +7,7 @@ const EVERY_SITUATION: [&str; 4] = [RESEATS, DECIDES_AGAIN, OUTLIVES_CONVENER, S
 
 fn council(voters: usize, restarts: u8, bad_disks: u8) -> Recovery {
     let budget = Budget { raft_proposals: 2, restarts, bad_disks, losses: 0, rivals: 0 };
-    Recovery { voters, forgets: false, budget, defect: None }
+    Recovery { voters, forgets: false, reboots: true, budget, defect: None }
 }
 
 fn with_rivals(rivals: u8, model: Recovery) -> Recovery {
@@ -16,6 +16,10 @@ fn with_rivals(rivals: u8, model: Recovery) -> Recovery {
 
 fn losing_one(model: Recovery) -> Recovery {
     Recovery { budget: Budget { losses: 1, raft_proposals: 1, ..model.budget }, ..model }
+}
+
+fn killed(model: Recovery) -> Recovery {
+    Recovery { reboots: false, ..model }
 }
 
 fn without(defect: Defect, model: Recovery) -> Recovery {
@@ -50,10 +54,24 @@ fn four_voters_decide_once_with_two_conveners_and_a_bad_disk() {
 }
 
 #[test]
-fn four_voters_or_five_decide_once_though_one_never_returns_and_another_has_a_bad_disk() {
-    for (voters, restarts) in [(4, 2), (5, 1)] {
-        assert_sound(losing_one(council(voters, restarts, 1)), &[RESEATS, DECIDES_AGAIN]);
+fn voters_that_are_killed_decide_once_though_one_never_returns_and_of_five_another_has_a_bad_disk() {
+    for (voters, restarts, bad_disks) in [(3, 3, 0), (4, 2, 0), (5, 1, 1)] {
+        assert_sound(killed(losing_one(council(voters, restarts, bad_disks))), &[RESEATS, DECIDES_AGAIN]);
     }
+}
+
+#[test]
+fn three_voters_that_are_killed_decide_once_with_two_conveners_and_a_bad_disk() {
+    let model = killed(with_rivals(1, council(3, 2, 1)));
+    assert_sound(Recovery { budget: Budget { raft_proposals: 1, ..model.budget }, ..model }, &EVERY_SITUATION);
+}
+
+#[test]
+fn four_voters_decide_once_with_two_bad_disks_unless_they_do_without_any_one() {
+    let model = council(4, 2, 2);
+    let model = Recovery { budget: Budget { raft_proposals: 1, ..model.budget }, ..model };
+    assert_sound(model, &[RESEATS, DECIDES_AGAIN]);
+    assert_broken(without(Defect::DoesWithoutAnyOne, model), ONE_DECISION);
 }
 
 #[test]
@@ -85,7 +103,7 @@ fn a_voter_that_stays_in_raft_after_its_promise_commits_a_second_delta() {
 
 #[test]
 fn a_convener_that_wants_every_voter_waits_for_ever_for_one() {
-    assert_broken(without(Defect::WaitsForEveryVoter, losing_one(council(4, 1, 0))), DECIDES);
+    assert_broken(without(Defect::WaitsForEveryVoter, killed(losing_one(council(4, 1, 0)))), DECIDES);
 }
 
 #[test]

@@ -104,6 +104,13 @@ fn going_on_from_the_first_offer_loses_a_record() {
 }
 
 #[test]
+fn saved_records_survive_a_power_cut_and_two_bad_disks_of_three() {
+    let budget = Budget { power_cuts: 1, bad_disks: 2, ..ONE_WRITE };
+    assert_sound(shard(3, budget), &[AWAITS_OFFERS]);
+    assert_broken(with(Defect::TakesAnyTwoOffers, 3, budget), NEVER_LOST);
+}
+
+#[test]
 fn two_bad_disks_of_two_can_lose_a_record() {
     assert_broken(shard(2, Budget { power_cuts: 1, bad_disks: 2, ..ONE_WRITE }), NEVER_LOST);
 }
@@ -170,9 +177,11 @@ fn mirrored_records_survive_a_power_cut_and_a_death_unless_every_copy_lost_its_t
 }
 
 #[test]
-fn in_memory_two_copies_of_three_are_enough_to_go_on_from() {
-    let budget = Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE };
-    assert_sound(in_memory(3, budget), &[BETWEEN_MARKS, AWAITS_OFFERS, TAIL_LOST]);
+fn in_memory_one_copy_is_enough_to_go_on_from_if_it_is_sure_and_two_are_not_otherwise() {
+    let model = in_memory(3, Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE });
+    assert_sound(model, &[BETWEEN_MARKS, AWAITS_OFFERS, TAIL_LOST, GOES_ON_WITHOUT]);
+    let budget = Budget { bad_disks: 2, ..model.budget };
+    assert_broken(Replication { defect: Some(Defect::TakesAnyTwoOffers), budget, ..model }, MIRRORED_IS_KEPT);
 }
 
 #[test]

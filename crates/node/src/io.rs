@@ -162,6 +162,8 @@ pub enum Output {
     Restart {
         reason: String,
     },
+    /// Keep these in the machine's memory for the next life, in place of the last. Do so before all that follows.
+    Watermarks(bytes::Bytes),
     /// As [`Output::Restart`], but the node had gone on from an old disk, and nothing that it has may be used again.
     /// Between the two lives, set its log and its blobs aside, and only then give the coordinator these files.
     Disown {

@@ -21,6 +21,7 @@ mod spreading;
 mod supervisor;
 mod trackers;
 mod transfer;
+mod watermarks;
 
 pub use io::*;
 pub use node::Node;

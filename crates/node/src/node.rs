@@ -20,6 +20,7 @@ use crate::disks::Disks;
 use crate::event_log::{self, SaveMonitor};
 use crate::shard::{Reached, Shard, Ticket};
 use crate::shards::Shards;
+use crate::watermarks::Watermarks;
 use crate::{Config, Hook, Input, Output, panics, relaying, scheduling};
 
 pub struct Node {
@@ -28,6 +29,7 @@ pub struct Node {
     silence: SilenceDetector,
     attestations: Attestations,
     saves: SaveMonitor,
+    watermarks: Watermarks,
     commons: Commons,
     shards: Shards,
     stage: Stage,
@@ -51,22 +53,27 @@ impl Node {
         // Whatever is there belongs to a cluster, even if the record of which has gone.
         let found = found.filter(|_| disk.log.is_empty() && disk.blobs.is_empty());
         let copies = Copies::with_limits(me, disk.log, &disk.blobs, now, limits);
+        let watermarks = Watermarks::new(me.incarnation, &disk.watermarks, copies.reaches(), &disk.coordinator);
+        let coordinator = Coordinator::new(info, found, contacts, disk.coordinator, limits.timeouts, seed, now);
+        let mut outbox = Outbox::new(me);
+        outbox.push(Output::Watermarks(watermarks.encode()));
         Node {
-            coordinator: Coordinator::new(info, found, contacts, disk.coordinator, limits.timeouts, seed, now),
+            coordinator: coordinator.heir_of(watermarks.lives()),
             global: Global::default(),
             silence: SilenceDetector::default(),
             attestations: Attestations::default(),
             saves: SaveMonitor::default(),
             commons: Commons {
                 view: None,
-                copies,
+                copies: copies.heir_of(watermarks.lives()),
                 blobs: Blobs::new(me, &disk.blobs),
                 disks: Disks::default(),
-                outbox: Outbox::new(me),
+                outbox,
                 chronicle: Chronicle::default(),
                 replays_go_first,
                 hook: None,
             },
+            watermarks,
             shards: Shards::new(seed),
             stage: Stage::Living,
             departure: None,
@@ -92,7 +99,10 @@ impl Node {
                 self.commons.copies.handle_disconnected(now, address);
             }
             Input::Synced { volume: Volume::Log, ticket } => self.commons.copies.handle_synced(now, ticket),
-            Input::Synced { volume: Volume::Coordinator, ticket } => self.coordinator.handle_synced(now, ticket),
+            Input::Synced { volume: Volume::Coordinator, ticket } => {
+                self.change_watermarks(|watermarks| watermarks.note_coordinator_synced(ticket));
+                self.coordinator.handle_synced(now, ticket);
+            }
             Input::DiskSpace(space) => {
                 let Commons { copies, disks, outbox, .. } = &mut self.commons;
                 copies.handle_space(now, space);
@@ -240,6 +250,11 @@ impl Node {
         self.commons.outbox.me.node
     }
 
+    fn change_watermarks(&mut self, change: impl FnOnce(&mut Watermarks)) {
+        change(&mut self.watermarks);
+        self.commons.outbox.push(Output::Watermarks(self.watermarks.encode()));
+    }
+
     fn with_shard(&mut self, now: Time, id: ShardId, act: impl FnOnce(&mut Shard, &mut Context)) {
         self.shards.with(now, &mut self.commons, id, act);
     }
@@ -355,7 +370,10 @@ impl Node {
     fn handle_coordination(&mut self, now: Time, event: coordinator::Event) -> bool {
         match event {
             coordinator::Event::Send { to, message } => self.commons.outbox.send(to, Message::Coordination(message)),
-            coordinator::Event::Disk(op) => self.commons.outbox.push(Output::Disk(Volume::Coordinator, op)),
+            coordinator::Event::Disk(op) => {
+                self.change_watermarks(|watermarks| watermarks.note_coordinator_op(&op));
+                self.commons.outbox.push(Output::Disk(Volume::Coordinator, op));
+            }
             coordinator::Event::Log(event) => self.commons.chronicle.unlogged.push(event),
             coordinator::Event::Expelled { reason } => self.restart(reason),
             coordinator::Event::Disowned { reason, files } => {
@@ -391,7 +409,11 @@ impl Node {
     fn handle_replication(&mut self, now: Time, event: copies::Event) -> bool {
         let stirs = !matches!(
             event,
-            copies::Event::Send { .. } | copies::Event::Attest { .. } | copies::Event::Disk(_) | copies::Event::Log(_)
+            copies::Event::Send { .. }
+                | copies::Event::Attest { .. }
+                | copies::Event::Disk(_)
+                | copies::Event::Log(_)
+                | copies::Event::Reaches(..)
         );
         match event {
             copies::Event::Send { to, message } => self.commons.outbox.send(to, Message::Replication(message)),
@@ -399,6 +421,7 @@ impl Node {
                 self.commons.outbox.send(to, Message::Attestation(attestation))
             }
             copies::Event::Disk(op) => self.commons.outbox.push(Output::Disk(Volume::Log, op)),
+            copies::Event::Reaches(shard, reach) => self.change_watermarks(|it| it.note_copy(shard, reach)),
             copies::Event::Log(event) => self.commons.chronicle.unlogged.push(*event),
             copies::Event::Propose(change) => self.coordinator.propose(now, change),
             copies::Event::Promoted { shard, epoch, contents } => {

@@ -166,7 +166,15 @@ pub enum ShardChange {
     Evict { shard: ShardId, version: u64, copy: Peer },
     /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable. If its copy is
     /// damaged, `damaged` is how far the sound parts show the log to have been saved. No shorter one is then taken.
-    Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)>, damaged: Option<(Epoch, Lsn)> },
+    Offer {
+        shard: ShardId,
+        version: u64,
+        from: Peer,
+        reach: Option<(Epoch, Lsn)>,
+        damaged: Option<(Epoch, Lsn)>,
+        /// The node knows that it has lost nothing since the life that `last_proven` names.
+        is_sure: bool,
+    },
     /// From an operator: the shard, which has no primary or is quarantined, is lost. Going on from a shorter log is no
     /// alternative, since other shards have counted its letters.
     Abandon { shard: ShardId, version: u64 },

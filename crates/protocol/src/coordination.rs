@@ -242,6 +242,8 @@ pub enum RecoveryMessage {
     Stranded {
         /// The sender is still in the Raft group.
         is_seated: bool,
+        /// It knows that it has lost nothing since the life that has the seat.
+        is_sure: bool,
     },
     Prepare(Ballot),
     /// `ballot` is the highest that the sender has seen, which may not be the one that was asked for.

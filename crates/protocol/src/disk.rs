@@ -56,6 +56,8 @@ pub struct DiskImage {
     pub coordinator: Files,
     /// Persisted blobs.
     pub blobs: Vec<BlobId>,
+    /// What the last life left in the machine's memory. It is no part of the disk.
+    pub watermarks: Bytes,
 }
 
 /// How much room a node's disk has. The last of it is a *reserve* for the log, without which the node would stop, and

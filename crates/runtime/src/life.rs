@@ -18,7 +18,7 @@ use upwell_protocol::{
 
 use crate::blobs::{Blobs, Manner, Partials};
 use crate::debugging::Debugging;
-use crate::disk::{LogScrubber, VolumeWriter};
+use crate::disk::{LogScrubber, VolumeWriter, WatermarkFile};
 use crate::host::Host;
 use crate::log::EventLog;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
@@ -93,6 +93,7 @@ pub struct Life<C> {
     /// The log's and the coordinator's, unless the node is embedded.
     volumes: Option<[VolumeWriter; 2]>,
     _scrubber: Option<LogScrubber>,
+    watermarks: Option<WatermarkFile>,
     voucher: Option<Voucher>,
     poll: Poll,
     alarm: Alarm,
@@ -131,12 +132,18 @@ impl<C: Core> Life<C> {
             blobs.verify_all()?;
         }
         let mut image = DiskImage { blobs: blobs.ids(), ..DiskImage::default() };
-        let (mut volumes, mut _scrubber) = (None, None);
+        let (mut volumes, mut _scrubber, mut watermarks) = (None, None, None);
         if let Some(folder) = folder {
             (image.log, image.coordinator) = (folder.load(Volume::Log)?, folder.load(Volume::Coordinator)?);
             let start = |volume| VolumeWriter::start(volume, folder.volume(volume), blobs.janitor(), mailbox.clone());
             volumes = Some([start(Volume::Log)?.with_own_writes(registry), start(Volume::Coordinator)?]);
             _scrubber = Some(LogScrubber::start(folder.volume(Volume::Log), mailbox.clone())?);
+            match WatermarkFile::open(options.key.fingerprint(), listening.node) {
+                Ok((file, left)) => (watermarks, image.watermarks) = (Some(file), left.into()),
+                Err(error) => {
+                    warn!("no watermarks can be kept in /dev/shm ({error}), so a kill will count as a power cut")
+                }
+            }
         }
 
         let peer = Peer { node: listening.node, incarnation: Incarnation(os::random()?), address: listening.address };
@@ -171,6 +178,7 @@ impl<C: Core> Life<C> {
             blobs,
             volumes,
             _scrubber,
+            watermarks,
             voucher,
             poll,
             mailbox,
@@ -425,6 +433,7 @@ impl<C: Core> Life<C> {
             }
             Output::Disk(volume, DiskOp::Sync { ticket }) => inbox.push(Input::Synced { volume, ticket }),
             Output::Disk(..) => {}
+            Output::Watermarks(bytes) => self.watermarks.iter().for_each(|file| file.write(&bytes)),
             Output::Replay(replay) => {
                 let mailbox = self.mailbox.clone();
                 let work = move || mailbox.tell(News::Input(Input::Replayed(replay.run())));

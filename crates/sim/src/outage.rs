@@ -1,5 +1,5 @@
-//! Power fails everywhere in the middle of a random workload, and not all comes back as it was: a machine never returns,
-//! or a disk is old, or the founder has the one from before anyone had joined.
+//! Every node is killed or loses power in the middle of a random workload, and not all comes back as it was: a machine
+//! never returns, or one disk or two are old, or the founder has the one from before anyone had joined.
 
 use upwell_protocol::Duration;
 
@@ -49,19 +49,21 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
     let requests = sim.activity().requests + rng.within(1..=150) as u64;
     sim.run_until(Duration::from_secs(3), |sim| sim.activity().requests >= requests)?;
 
-    // Two machines of three cannot outvote an old disk.
     let gone = Some(rng.below(machines)).filter(|gone| old.is_none_or(|old| old != *gone && machines > 3));
-    let how = Death::PowerLost;
+    let how = rng.pick(&[Death::PowerLost, Death::Killed]);
+    // In place of a machine that is gone.
+    let second_old = gone.filter(|_| old.is_some() && damage == Damage::Old && machines > 3 && rng.percent(50));
+    let gone = gone.filter(|_| second_old.is_none());
     sim.strike(Fault::Destroy { hosts: gone.into_iter().collect(), how });
     for host in (0..machines).filter(|host| Some(*host) != gone) {
-        let damage = (Some(host) == old).then_some(damage);
-        let downtime = if damage.is_some() { rng.span_ms(10..=500) } else { rng.span_ms(1_000..=6_000) };
+        let damage = [old, second_old].contains(&Some(host)).then_some(damage);
+        let downtime = if damage.is_some() { rng.span_ms(10..=500) } else { rng.span_ms(1_000..=12_000) };
         sim.strike(Fault::Stop { hosts: vec![host], how, damage, downtime });
     }
     sim.outlast_faults()?;
 
-    // Only with so few machines, or with one copy left that is sure to be good, is an operator needed.
-    let needs_operator = gone.filter(|_| machines == 3 || old.is_some());
+    // After a power cut any disk may be old. After a kill, one that is old is known to be, but two of four are too few.
+    let needs_operator = gone.filter(|_| how == Death::PowerLost || (old.is_some() && machines == 4));
     let limit = sim.now() + RECOVERY_LIMIT;
     while !sim.wait_for(5 * A_WHILE, Simulation::is_whole)? && sim.now() < limit {
         needs_operator.into_iter().for_each(|gone| sim.strike(Fault::Forget(gone)));

@@ -156,8 +156,8 @@ class Machine:
             thread.join()
 
 
-def power_off(*machines):
-    """All at the same moment, with their workers."""
+def kill_nodes(*machines):
+    """All at the same moment, with their workers. The machines stay up."""
     roots = [psutil.Process(machine.process.pid) for machine in machines if machine.is_running()]
     processes = roots + [child for root in roots for child in root.children(recursive=True)]
     for how in signal.SIGSTOP, signal.SIGKILL:
@@ -166,6 +166,15 @@ def power_off(*machines):
                 process.send_signal(how)
     for machine in machines:
         machine.process.wait()
+
+
+def power_off(*machines):
+    """The same, and they lose what they had in /dev/shm. Unsynced writes are not dropped."""
+    files = [file.path for it in machines if it.is_running() for file in psutil.Process(it.process.pid).open_files()]
+    kill_nodes(*machines)
+    for path in files:
+        if path.startswith("/dev/shm/"):
+            os.remove(path)
 
 
 def address_of(address, *machines):

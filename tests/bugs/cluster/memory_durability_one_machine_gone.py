@@ -10,7 +10,7 @@ def main():
     address = form(machines, "--durability", "memory")
     saved = ask(address_of(address, last), "print(ray.put(100).hex())")
 
-    power_off(*machines)
+    kill_nodes(*machines)
     for machine in machines if CONTROL else survivors:
         machine.start()
 

@@ -16,6 +16,7 @@ def main():
 
     got = ask(address, BALANCE, 15)
     if got != "100":
+        assert "waits for these voters" in open(survivors[0].log).read()
         forget = upwell("forget", last.id, "--address", address)
         print("upwell forget:", (forget.stdout + forget.stderr).strip())
         got = ask(address, BALANCE, 10)

@@ -2,46 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Duration, Epoch, Lsn, NodeId, Peer, ShardId, Time, View};
+use upwell_protocol::{Epoch, Lsn, NodeId, Peer, ShardId, View};
 
 use crate::topology;
-
-/// How long the rest are given after each offer, even if those so far would do.
-const STRAGGLERS_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Offer {
     pub from: Peer,
     pub reach: Option<(Epoch, Lsn)>,
     pub damaged: Option<(Epoch, Lsn)>,
+    pub is_sure: bool,
     pub version: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Offers {
     made: BTreeMap<(ShardId, NodeId), Offer>,
-    open_until: BTreeMap<ShardId, Time>,
 }
 
 impl Offers {
     /// Returns whether the offer is both wanted and new.
-    pub fn record(&mut self, now: Time, view: &View, shard: ShardId, offer: Offer) -> bool {
-        let is_new = is_wanted(view, shard, &offer) && self.made.insert((shard, offer.from.node), offer) != Some(offer);
-        self.open_until.extend(is_new.then_some((shard, now + STRAGGLERS_WAIT)));
-        is_new
-    }
-
-    /// Returns whether any wait for stragglers has ended.
-    pub fn poll(&mut self, now: Time) -> bool {
-        self.open_until.extract_if(.., |_, until| now >= *until).count() > 0
-    }
-
-    pub fn deadline(&self) -> Option<Time> {
-        self.open_until.values().copied().min()
-    }
-
-    pub(super) fn awaits_stragglers(&self, shard: ShardId) -> bool {
-        self.open_until.contains_key(&shard)
+    pub fn record(&mut self, view: &View, shard: ShardId, offer: Offer) -> bool {
+        is_wanted(view, shard, &offer) && self.made.insert((shard, offer.from.node), offer) != Some(offer)
     }
 
     pub(super) fn forget_the_stale(&mut self, view: &View) {

@@ -184,15 +184,11 @@ impl Reviser<'_> {
         furthest.filter(|_| all_offered || self.can_do_without_the_rest(shard, config)).map(|offer| offer.from)
     }
 
-    /// Each of `last_proven` had all that is saved. One that has not restarted still has, and so has at least one of
-    /// any two disks. What was only mirrored is on neither only if both machines have failed, and nothing tells that
-    /// from a power cut everywhere. An operator who has a node forgotten says that there is no more to be had from it.
+    /// Each of `last_proven` had all that is saved or mirrored, so one that is sure to have lost nothing is enough. Any
+    /// number of others may be old disks. An operator who has a node forgotten says that it has no more to give.
     fn can_do_without_the_rest(&self, shard: ShardId, config: &ShardConfig) -> bool {
         let has_offered = |node: &NodeId| self.offers.of(shard).any(|offer| offer.from.node == *node);
-        let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some() && offer.damaged.is_none());
-        let usable: Vec<_> = usable.map(|offer| offer.from).collect();
-        usable.iter().any(|copy| config.last_proven.get(&copy.node) == Some(&copy.incarnation))
-            || (usable.len() >= 2 && !self.offers.awaits_stragglers(shard))
+        self.offers.of(shard).any(|offer| offer.is_sure && offer.reach.is_some())
             || config.last_proven.keys().all(|node| has_offered(node) || self.view.duty(*node) == Duty::Forgotten)
     }
 

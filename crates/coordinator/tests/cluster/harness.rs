@@ -37,6 +37,9 @@ pub struct Node {
     pub expulsions: u32,
     pub messages_sent: u64,
     unsynced: Vec<DiskOp>,
+    /// In the machine's memory: the lives that have lost nothing, and the disk as the last one left it.
+    lives: Vec<Incarnation>,
+    watermark: Files,
     last_sync: Time,
     timer: Option<Time>,
 }
@@ -129,6 +132,8 @@ impl Cluster {
             expulsions: 0,
             messages_sent: 0,
             unsynced: Vec::new(),
+            lives: Vec::new(),
+            watermark: Files::new(),
             last_sync: Time(0),
             timer: None,
         });
@@ -146,8 +151,12 @@ impl Cluster {
         let incarnation = Incarnation(self.below(u64::MAX));
         let node = &mut self.nodes[index];
         node.info.peer.incarnation = incarnation;
-        node.process =
-            Some(Coordinator::new(node.info.clone(), found, contacts, node.disk.clone(), self.timeouts, 7, self.now));
+        node.lives.retain(|_| !node.disk.is_empty() && node.disk == node.watermark && node.reach.is_some());
+        node.lives.push(incarnation);
+        node.watermark = node.disk.clone();
+        let process =
+            Coordinator::new(node.info.clone(), found, contacts, node.disk.clone(), self.timeouts, 7, self.now);
+        node.process = Some(process.heir_of(&node.lives));
         self.schedule(self.now, index, Happening::CopiesTurn(incarnation));
     }
 
@@ -156,6 +165,11 @@ impl Cluster {
         let node = &mut self.nodes[index];
         (node.process, node.timer, node.frozen_until) = (None, None, Time(0));
         node.unsynced.clear();
+    }
+
+    pub fn power_off(&mut self, index: usize) {
+        self.kill(index);
+        self.nodes[index].lives.clear();
     }
 
     pub fn isolate(&mut self, index: usize) {
@@ -245,12 +259,14 @@ impl Cluster {
                     let DiskOp::Replace { file, bytes } = operation else { panic!("unexpected {operation:?}") };
                     node.disk.insert(file, bytes);
                 }
+                node.watermark = node.disk.clone();
                 process.handle_synced(now, ticket);
             }
             Happening::Timer => drop(node.timer.take_if(|at| *at <= now)),
             Happening::CopiesTurn(life) if life == me.incarnation => {
-                let changes =
-                    process.view().map(|view| wishes(view, me, [node.reach, node.damaged], self.proves_learners));
+                let changes = process
+                    .view()
+                    .map(|view| wishes(view, me, &node.lives, [node.reach, node.damaged], self.proves_learners));
                 changes.into_iter().flatten().for_each(|change| process.propose(now, change));
                 self.schedule(now + COPIES_INTERVAL, index, Happening::CopiesTurn(life));
             }
@@ -324,14 +340,27 @@ pub fn address(index: usize) -> SocketAddr {
 }
 
 /// What the copies on node `me` would ask for, if learners caught up at once.
-fn wishes(view: &View, me: Peer, [reach, damaged]: [Option<(Epoch, Lsn)>; 2], proves: bool) -> Vec<ShardChange> {
+fn wishes(
+    view: &View,
+    me: Peer,
+    lives: &[Incarnation],
+    [reach, damaged]: [Option<(Epoch, Lsn)>; 2],
+    proves: bool,
+) -> Vec<ShardChange> {
     let mut changes = Vec::new();
     for (&shard, config) in &view.shards {
         let version = config.version;
         if config.primary == Some(me) && proves {
             changes.extend(config.learners.iter().map(|&learner| ShardChange::Prove { shard, version, learner }));
-        } else if config.primary.is_none() && config.last_proven.contains_key(&me.node) {
-            changes.push(ShardChange::Offer { shard, version, from: me, reach, damaged });
+        } else if let Some(life) = config.last_proven.get(&me.node).filter(|_| config.primary.is_none()) {
+            changes.push(ShardChange::Offer {
+                shard,
+                version,
+                from: me,
+                reach,
+                damaged,
+                is_sure: lives.contains(life),
+            });
         }
     }
     changes

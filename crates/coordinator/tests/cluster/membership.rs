@@ -172,12 +172,13 @@ fn two_nodes_carry_on_once_the_dead_one_returns_even_with_an_empty_disk() {
 }
 
 #[test]
-fn after_a_power_loss_nothing_is_decided_until_the_voters_that_are_back_could_outvote_an_old_disk() {
-    for (size, needed) in [(2, 2), (3, 3), (4, 3), (5, 4)] {
+fn a_majority_of_voters_go_on_after_a_kill_and_only_all_of_them_after_a_power_cut() {
+    for (size, is_sure) in (2..=5).flat_map(|size| [(size, true), (size, false)]) {
+        let needed = if is_sure { size / 2 + 1 } else { size };
         for gone in 0..size {
             let mut cluster = Cluster::of(size, 8);
             let version = cluster.view().version;
-            (0..size).for_each(|index| cluster.kill(index));
+            (0..size).for_each(|index| if is_sure { cluster.kill(index) } else { cluster.power_off(index) });
             let order: Vec<_> = (1..=size).map(|step| (gone + step) % size).collect();
             order[..needed - 1].iter().for_each(|index| cluster.start_with(*index, Some(CHARTER), Vec::new()));
             cluster.run_for(ms(10_000));
@@ -190,15 +191,18 @@ fn after_a_power_loss_nothing_is_decided_until_the_voters_that_are_back_could_ou
 }
 
 #[test]
-fn voters_that_share_a_machine_count_as_one_disk() {
-    let mut cluster = Cluster::empty(8, CHARTER);
-    (0..4).for_each(|index| _ = cluster.add(NodeId(index), index as usize % 2, None));
+fn two_old_disks_and_two_voters_that_were_behind_do_not_outvote_the_fifth() {
+    let mut cluster = Cluster::of(5, 8);
+    let old = [0, 1].map(|index| cluster.nodes[index].disk.clone());
+    (3..5).for_each(|index| cluster.kill(index));
+    cluster.run_until(|cluster| !cluster.is_listed(3) && !cluster.is_listed(4));
+    (0..3).for_each(|index| cluster.kill(index));
+    old.into_iter().enumerate().for_each(|(index, disk)| cluster.nodes[index].disk = disk);
+    [0, 1, 3, 4].into_iter().for_each(|index| cluster.restart(index));
+    cluster.run_for(ms(60_000));
+    assert!(cluster.nodes.iter().flat_map(|node| &node.process).all(|process| process.view().is_none()));
+    cluster.restart(2);
     cluster.settle();
-    let version = cluster.view().version;
-    (0..4).for_each(|index| cluster.kill(index));
-    (0..3).for_each(|index| cluster.restart(index));
-    cluster.run_for(ms(10_000));
-    assert_eq!(cluster.view().version, version);
 }
 
 #[test]
@@ -206,7 +210,7 @@ fn half_of_the_voters_go_on_once_an_operator_says_that_the_rest_are_gone() {
     for (size, left) in [(3, 2), (4, 2), (5, 3)] {
         let mut cluster = Cluster::of(size, 8);
         let version = cluster.view().version;
-        (0..size).for_each(|index| cluster.kill(index));
+        (0..size).for_each(|index| cluster.power_off(index));
         (0..left).for_each(|index| cluster.restart(index));
         // One that is there is not gone, whoever says so.
         for gone in [0].into_iter().chain(left..size) {
@@ -243,7 +247,7 @@ fn a_voter_that_is_left_alone_by_an_operator_can_restart() {
 }
 
 #[test]
-fn four_of_five_go_on_whichever_three_crash_together() {
+fn four_of_five_go_on_whichever_three_are_killed_together() {
     for first in 0..5 {
         let mut cluster = Cluster::of(5, 8);
         (0..3).for_each(|step| cluster.kill((first + step) % 5));

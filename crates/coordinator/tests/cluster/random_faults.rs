@@ -65,7 +65,7 @@ fn storm(cluster: &mut Cluster, old_disks: &mut [Vec<Files>]) {
     for _ in 0..cluster.below(FAULTS_PER_STORM) + 1 {
         let (node, other) = (cluster.below(size) as usize, cluster.below(size) as usize);
         match cluster.below(10) {
-            0 => cluster.kill(node),
+            0 => cluster.power_off(node),
             1 | 2 => cluster.restart(node),
             3 => (0..size as usize).for_each(|index| cluster.restart(index)),
             4 | 5 => {

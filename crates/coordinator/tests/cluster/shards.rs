@@ -12,7 +12,7 @@ fn holders(cluster: &Cluster, home: usize) -> BTreeSet<usize> {
 }
 
 fn kill_and_bury(cluster: &mut Cluster, victims: &[usize]) {
-    victims.iter().for_each(|victim| cluster.kill(*victim));
+    victims.iter().for_each(|victim| cluster.power_off(*victim));
     cluster.run_until(|cluster| victims.iter().all(|victim| !cluster.is_listed(*victim)));
 }
 
@@ -61,31 +61,33 @@ fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() 
 }
 
 #[test]
-fn two_usable_copies_of_three_are_enough_and_one_is_if_the_rest_are_forgotten() {
-    for (durability, is_second_usable) in
-        [(Durability::Disk, true), (Durability::Disk, false), (Durability::Memory, true), (Durability::Memory, false)]
-    {
+fn one_copy_is_enough_if_it_is_sure_to_have_lost_nothing_or_the_rest_are_forgotten() {
+    for (durability, is_sure) in [Durability::Disk, Durability::Memory].map(|it| [(it, true), (it, false)]).concat() {
         let mut cluster = cluster_with(Charter { durability, ..CHARTER });
-        kill_and_bury(&mut cluster, &[5, 6, 7]);
+        if is_sure {
+            cluster.kill(6)
+        } else {
+            cluster.power_off(6)
+        }
+        kill_and_bury(&mut cluster, &[5, 7]);
         assert_eq!(cluster.shard(5).last_proven.len(), 3);
-        cluster.nodes[5].reach.take_if(|_| !is_second_usable);
-        cluster.nodes[6].reach = Some((Epoch(1), Lsn(9)));
+        cluster.nodes[5].reach = None;
         (5..7).for_each(|index| cluster.restart(index));
         cluster.run_for(ms(10_000));
-        assert_eq!(cluster.shard(5).primary.is_some(), is_second_usable);
+        assert_eq!(cluster.shard(5).primary.is_some(), is_sure);
         cluster.forget(0, 7);
         cluster.run_until(|cluster| cluster.shard(5).primary == Some(cluster.peer(6)));
     }
 }
 
 #[test]
-fn a_third_copy_that_is_a_little_late_leads_if_it_is_the_furthest() {
+fn two_disks_that_may_be_old_never_outvote_a_third_however_late_it_is() {
     for durability in [Durability::Disk, Durability::Memory] {
         let mut cluster = cluster_with(Charter { durability, ..CHARTER });
         kill_and_bury(&mut cluster, &[5, 6, 7]);
         cluster.nodes[7].reach = Some((Epoch(1), Lsn(9)));
         (5..7).for_each(|index| cluster.restart(index));
-        cluster.run_for(ms(2500));
+        cluster.run_for(ms(600_000));
         assert_eq!(cluster.shard(5).primary, None);
         cluster.restart(7);
         cluster.run_until(|cluster| cluster.shard(5).primary.is_some());
@@ -94,7 +96,7 @@ fn a_third_copy_that_is_a_little_late_leads_if_it_is_the_furthest() {
 }
 
 #[test]
-fn after_a_power_cut_every_shard_goes_on_without_any_one_machine_in_whatever_order_the_rest_return() {
+fn after_all_are_killed_every_shard_goes_on_without_any_one_machine_in_whatever_order_the_rest_return() {
     for (gone, seed) in (0..9).flat_map(|gone| (0..6).map(move |seed| (gone, seed))) {
         let mut cluster = Cluster::of(9, seed);
         (0..9).for_each(|index| cluster.kill(index));

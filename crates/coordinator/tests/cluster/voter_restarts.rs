@@ -83,7 +83,7 @@ fn strike(cluster: &mut Cluster) {
     let links =
         |from: &[usize], to: &[usize]| from.iter().flat_map(|a| to.iter().map(|b| (*a, *b))).collect::<Vec<_>>();
     match cluster.below(8) {
-        0 => victims.into_iter().for_each(|index| cluster.kill(index)),
+        0 => victims.into_iter().for_each(|index| cluster.power_off(index)),
         1 | 2 => victims.into_iter().for_each(|index| restart_in_a_while(cluster, index)),
         3 => cluster.cuts.extend(links(&victims, &others)),
         4 => cluster.cuts.extend(links(&others, &victims)),

@@ -37,6 +37,7 @@ pub struct Disk {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Voter {
     has_restarted: bool,
+    is_unsure: bool,
     pub is_gone: bool,
     disk: Disk,
     /// All that the disk has held, for as long as it may yet go bad.
@@ -47,7 +48,7 @@ pub struct Voter {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Attempt {
     ballot: Ballot,
-    promises: BTreeMap<Node, Option<Proposal>>,
+    promises: BTreeMap<Node, (bool, Option<Proposal>)>,
     delta: Option<Delta>,
 }
 
@@ -66,8 +67,8 @@ pub struct Council {
     pub last_round: u8,
     /// Each is for every voter.
     sent: BTreeSet<Message>,
-    /// Who has ever accepted each. Any convener may yet hear of it.
-    acceptances: BTreeMap<(Ballot, Delta), BTreeSet<Node>>,
+    /// Who has ever accepted each, and whether it was sure when it first did. Any convener may yet hear of it.
+    acceptances: BTreeMap<(Ballot, Delta), BTreeMap<Node, bool>>,
     pub decisions: BTreeSet<Delta>,
     /// Positive if later conveners rank higher, and negative if lower.
     convener: i8,
@@ -175,15 +176,15 @@ impl Council {
                 if self.voters[to].disk.promised == Some(ballot) {
                     next.voters[to].accept(Proposal { rank: Rank::Ballot(ballot), delta });
                     let acceptors = next.acceptances.entry((ballot, delta)).or_default();
-                    acceptors.insert(to);
-                    next.decisions.extend((acceptors.len() >= model.quorum()).then_some(delta));
+                    acceptors.entry(to).or_insert(!self.voters[to].is_unsure);
+                    next.decisions.extend(model.is_quorum(acceptors.values().copied()).then_some(delta));
                 }
             }
             Step::Learn { by, delta } => next.decide(by, delta),
-            Step::Restart(node, disk) => next.restart(node, disk),
+            Step::Restart(node, disk) => next.restart(node, disk, model.reboots),
             Step::RestartWithBadDisk(node, disk) => {
                 next.budget.bad_disks -= 1;
-                next.restart(node, disk);
+                next.restart(node, disk, true);
             }
             Step::Destroy(node) => {
                 next.budget.losses -= 1;
@@ -205,7 +206,7 @@ impl Council {
     /// What the present attempt has decided.
     pub fn recovered(&self, model: &Recovery) -> Option<(Ballot, Delta)> {
         let proposal = self.attempt.as_ref().and_then(|attempt| Some((attempt.ballot, attempt.delta?)))?;
-        (self.acceptances.get(&proposal)?.len() >= model.quorum()).then_some(proposal)
+        model.is_quorum(self.acceptances.get(&proposal)?.values().copied()).then_some(proposal)
     }
 
     /// So that states which differ only in that are one.
@@ -256,9 +257,9 @@ impl Council {
         if ballot > attempt.ballot {
             (self.attempt, self.last_round) = (None, ballot.round);
         } else if attempt.delta.is_none() {
-            attempt.promises.insert(from, self.voters[from].disk.accepted);
-            if attempt.promises.len() >= model.quorum() {
-                let in_doubt = std::mem::take(&mut attempt.promises).into_values().flatten().max();
+            attempt.promises.insert(from, (!self.voters[from].is_unsure, self.voters[from].disk.accepted));
+            if model.is_quorum(attempt.promises.values().map(|(is_sure, _)| *is_sure)) {
+                let in_doubt = std::mem::take(&mut attempt.promises).into_values().flat_map(|(_, it)| it).max();
                 let in_doubt = in_doubt.filter(|_| !model.has(Defect::IgnoresWhatIsInDoubt));
                 let delta = *attempt.delta.insert(in_doubt.map_or(Delta(Rank::Ballot(ballot)), |it| it.delta));
                 self.sent.insert(Message::Accept(ballot, delta));
@@ -266,9 +267,10 @@ impl Council {
         }
     }
 
-    fn restart(&mut self, node: Node, disk: Disk) {
+    fn restart(&mut self, node: Node, disk: Disk, is_unsure: bool) {
         self.budget.restarts -= 1;
         let voter = &mut self.voters[node];
+        voter.is_unsure |= is_unsure;
         (voter.has_restarted, voter.disk, voter.decision) = (true, disk, None);
     }
 }

@@ -28,6 +28,8 @@ pub struct Recovery {
     pub voters: usize,
     /// An operator has said that the voters which are lost will not return.
     pub forgets: bool,
+    /// Each restart is one of the machine, so no voter is sure of its disk afterwards.
+    pub reboots: bool,
     pub budget: Budget,
     pub defect: Option<Defect>,
 }
@@ -50,6 +52,7 @@ pub struct Budget {
 pub enum Defect {
     IgnoresWhatIsInDoubt,
     SettlesForAMajority,
+    DoesWithoutAnyOne,
     KeepsItsSeatAfterPromising,
     ForgetsItsPromise,
     WaitsForEveryVoter,
@@ -64,14 +67,16 @@ impl Recovery {
         self.voters / 2 + 1
     }
 
-    /// Each voter has a machine of its own.
-    fn quorum(&self) -> usize {
-        match self.defect {
+    /// Of voters that each say whether they are sure to have lost nothing.
+    fn is_quorum(&self, voters: impl Iterator<Item = bool> + Clone) -> bool {
+        let needed = match self.defect {
             Some(Defect::SettlesForAMajority) => self.majority(),
-            Some(Defect::WaitsForEveryVoter) => self.voters,
+            Some(Defect::DoesWithoutAnyOne) => self.voters - 1,
             _ if self.forgets => self.voters - usize::from(self.budget.losses),
-            _ => self.voters - self.majority().saturating_sub(2),
-        }
+            _ => self.voters,
+        };
+        let sure = voters.clone().filter(|is_sure| *is_sure && !self.has(Defect::WaitsForEveryVoter));
+        voters.count() >= needed || sure.count() >= self.majority()
     }
 
     /// Rounds only grow, and a round is given up only for a rival, so a run that never rests would be a search that

@@ -218,8 +218,9 @@ impl Cluster {
                 self.revise(model, None);
             }
             Step::Offer(node) => {
-                self.coordinator.offers[node] = Some(Offer { reach: self.copies[node].whole(model).tip() });
-                self.excuse_lost_tail(model);
+                let copy = &self.copies[node];
+                let is_sure = self.coordinator.config.last_proven[node] >= Some(copy.life - copy.forebears);
+                self.coordinator.offers[node] = Some(Offer { reach: copy.whole(model).tip(), is_sure });
                 self.revise(model, None);
             }
             Step::Bury(node) => {
@@ -253,6 +254,7 @@ impl Cluster {
 
     fn swap_disk(&mut self, model: &Replication, node: Node, disk: Log) {
         self.left.bad_disks -= 1;
+        self.copies[node].forebears = 0;
         self.tailless[node] |= model.in_memory;
         self.copies[node].lacks_blob |= model.has_blob && disk == Log::default();
         self.copies[node].has_attachment &= disk != Log::default();
@@ -290,6 +292,11 @@ impl Cluster {
         if self.left.bad_disks == 0 {
             copy.replaced = Log::default();
         }
+        // Only a life that the coordinator still names can matter.
+        let named = [self.coordinator.config.last_proven[node], self.coordinator.living[node]];
+        if !named.into_iter().flatten().any(|life| (copy.life - copy.forebears..copy.life).contains(&life)) {
+            copy.forebears = 0;
+        }
     }
 
     fn revise(&mut self, model: &Replication, request: Option<Request>) {
@@ -300,16 +307,11 @@ impl Cluster {
         }
     }
 
-    /// What is only mirrored may go once a shard has no copies but those that have lost their tails, or once two such
-    /// are back and the third is not.
+    /// What is only mirrored may go once a shard has no copies but those that have lost their tails.
     fn excuse_lost_tail(&mut self, model: &Replication) {
         let config = self.coordinator.config;
         let mut copies = (0..NODES).filter(|node| config.last_proven[*node].is_some());
-        let is_back = |node: &Node| self.coordinator.offers[*node].is_some_and(|it| it.reach > Default::default());
-        let back = Vec::from_iter((0..NODES).filter(is_back));
-        let has_no_tail =
-            copies.all(|node| self.tailless[node]) || (back.len() >= 2 && back.iter().all(|node| self.tailless[*node]));
-        if model.in_memory && config.primary().is_none() && has_no_tail {
+        if model.in_memory && config.primary().is_none() && copies.all(|node| self.tailless[node]) {
             self.has_lost_tail |= self.mirrored != self.saved;
             (self.mirrored, self.excused_epoch) = (self.saved, config.epoch);
         }

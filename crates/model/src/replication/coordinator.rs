@@ -49,6 +49,7 @@ pub enum Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Offer {
     pub reach: Position,
+    pub is_sure: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -137,8 +138,8 @@ impl Coordinator {
         if all_offered {
             self.config.lost = furthest.is_none();
         }
-        let has_not_restarted = usable.clone().any(|(node, _)| self.config.last_proven[node] == self.living[node]);
-        let is_enough = has_not_restarted || usable.count() >= 2;
+        let is_enough = usable.clone().any(|(_, offer)| offer.is_sure)
+            || (model.has(Defect::TakesAnyTwoOffers) && usable.count() >= 2);
         let is_complete = all_offered || is_enough || model.has(Defect::TakesTheFirstOffer);
         furthest.filter(|_| is_complete).map(|(node, _)| node)
     }

@@ -7,6 +7,8 @@ use super::{Defect, NODES, Node, Replication};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ShardCopy {
     pub life: Life,
+    /// How many of the lives just before this one it knows to have had nothing that it lacks.
+    pub forebears: u8,
     pub joined: bool,
     /// The last configuration that this life has seen.
     pub view: Config,
@@ -113,7 +115,9 @@ impl ShardCopy {
             self.sync();
             self.is_attachment_unsynced = false;
         }
+        let forebears = self.forebears + 1;
         self.crash(model);
+        self.forebears = forebears;
     }
 
     fn mirrored(&self, model: &Replication) -> Position {

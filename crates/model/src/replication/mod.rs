@@ -10,8 +10,7 @@
 //!   message is a step that is not taken, or not yet. Requests to the coordinator do stay in flight.
 //! - With `disk` durability, a follower's sync as a step of its own. It syncs when it sends a receipt.
 //! - Views that are stale on arrival. A node may keep a view for any time, but the next that it sees is the latest.
-//! - Choice. Of two backups the lower is promoted, and the coordinator takes one request at a time. It gives
-//!   stragglers no time to make their offers.
+//! - Choice. Of two backups the lower is promoted, and the coordinator takes one request at a time.
 
 mod cluster;
 mod coordinator;
@@ -42,6 +41,7 @@ pub const DIVERGED: &str = "a follower has an entry where its primary has anothe
 pub const SAVED_AWAY: &str = "a stand-in has saved a record";
 pub const HANDED_BACK: &str = "the home node saves again after a stand-in";
 pub const AWAITS_OFFERS: &str = "a shard with no primary has been offered an incomplete log";
+pub const GOES_ON_WITHOUT: &str = "a copy that has restarted leads again, though no other has joined";
 pub const BETWEEN_MARKS: &str = "a record is mirrored and not saved";
 pub const TAIL_LOST: &str = "the shard is whole again, after every copy lost power between the two marks";
 pub const AWAITS_ATTACHMENT: &str = "a backup has written an entry and lacks its attachment";
@@ -85,6 +85,7 @@ pub enum Defect {
     PromotesLearners,
     ProvesOnOldReceipts,
     TakesTheFirstOffer,
+    TakesAnyTwoOffers,
     FeedsTheLogBeforeTheBlob,
     MirrorsInTheProcess,
     ProvesWithoutWhatIsMirrored,
@@ -163,6 +164,10 @@ impl Model for Replication {
             }),
             Property::sometimes(AWAITS_OFFERS, |_, cluster: &Cluster| {
                 cluster.coordinator.offers.iter().flatten().any(|offer| offer.reach < cluster.saved.tip())
+            }),
+            Property::sometimes(GOES_ON_WITHOUT, |_, cluster: &Cluster| {
+                let is_alone = cluster.coordinator.living.iter().flatten().count() == 1;
+                is_alone && holders(cluster, Part::Primary).any(|copy| copy.life > 1)
             }),
             Property::sometimes(BETWEEN_MARKS, |_, cluster: &Cluster| !cluster.saved.extends(cluster.mirrored)),
             Property::sometimes(TAIL_LOST, |model, cluster: &Cluster| {

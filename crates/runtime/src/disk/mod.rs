@@ -8,6 +8,7 @@ mod folder;
 mod growing;
 mod scrub;
 mod volume;
+mod watermarks;
 mod writer;
 
 use std::{io, path::Path};
@@ -15,6 +16,7 @@ use std::{io, path::Path};
 pub use folder::{Folder, LOG_FOLDER, check_folder, check_format, is_vacant_folder_of, list, sync_folder};
 pub use scrub::LogScrubber;
 pub use volume::VolumeWriter;
+pub use watermarks::{WatermarkFile, remove_watermarks};
 
 use crate::Error;
 

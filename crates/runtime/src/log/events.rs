@@ -117,6 +117,11 @@ fn write(event: LogEvent) {
             "this folder has data but no readable record of its cluster, so no cluster is founded in it. The node \
              waits for its own: give it --join if that does not find it"
         ),
+        LogEvent::AwaitsVoters(voters) => warn!(
+            voters = list(&voters),
+            "the cluster waits for these voters, whose disks may be the latest. If one will never return, `upwell \
+             forget NODE` goes on without it"
+        ),
         LogEvent::OtherHistory(peer) => error!(
             node = %peer.node,
             address = %peer.address,

@@ -199,6 +199,7 @@ impl Disk {
             log: self.drives[Volume::Log as usize].mount(),
             coordinator: self.drives[Volume::Coordinator as usize].mount(),
             blobs: self.blobs.keys().copied().collect(),
+            ..DiskImage::default()
         }
     }
 

@@ -53,7 +53,7 @@ pub fn tell_input(host: usize, input: &Input, cx: &mut Context) {
 pub fn tell_output(host: usize, output: &Output, cx: &mut Context) {
     cx.trace.show(host, Passage::Out(output));
     match output {
-        Output::Send { .. } => {}
+        Output::Send { .. } | Output::Watermarks(_) => {}
         Output::Reply { session, reply } => {
             cx.tell(Detail::Sessions, format_args!("n{host} -> s{} {reply:?}", session.0));
         }

@@ -1,5 +1,6 @@
 //! A node across all of its lives: what is still there when the process is not.
 
+use bytes::Bytes;
 use upwell_node::{Config, Limits};
 use upwell_protocol::{
     CallerId, Charter, Command, Counts, DiskSpace, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
@@ -40,6 +41,8 @@ pub struct Host {
     frozen: Option<(Time, Vec<HostEvent>)>,
     disk: Disk,
     old_disk: Disk,
+    /// What the last life left in the machine's memory.
+    watermarks: Bytes,
     charter: Charter,
     limits: Limits,
     cpus: u32,
@@ -62,6 +65,7 @@ impl Host {
             frozen: None,
             disk: Disk::default(),
             old_disk: Disk::default(),
+            watermarks: Bytes::new(),
             charter: setup.charter,
             limits: setup.limits,
             cpus: setup.cpus_per_node,
@@ -131,7 +135,8 @@ impl Host {
             replays_go_first: true,
         };
         cx.tell(Detail::Faults, format_args!("n{} starts as {incarnation:?}", self.id));
-        self.process = Some(Process::start(Life { host: self.id, number: self.lives }, config, &mut self.disk, cx));
+        let life = Life { host: self.id, number: self.lives };
+        self.process = Some(Process::start(life, config, &mut self.disk, self.watermarks.clone(), cx));
     }
 
     fn others(&self) -> impl Iterator<Item = HostId> + use<> {
@@ -265,6 +270,7 @@ impl Host {
         self.lose_page_cache(cx);
         let silence = cx.rng.around(DRIVER_PATIENCE);
         self.end_process(silence, cx);
+        self.watermarks.clear();
     }
 
     fn lose_page_cache(&mut self, cx: &mut Context) {
@@ -277,6 +283,7 @@ impl Host {
         (self.frozen, self.leave) = Default::default();
         if let Some(process) = self.process.take() {
             process.writer.appended.iter().for_each(|(volume, file)| self.disk.pad(*volume, file, &mut cx.rng));
+            self.watermarks = process.watermarks.clone();
             process.end(silence, cx);
         }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
 use upwell_protocol::watch::{Query, State};
-use upwell_protocol::{BlobId, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time};
+use upwell_protocol::{BlobId, DiskImage, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time};
 
 use super::blobs::Blobs;
 use super::disk::{Disk, written_bytes};
@@ -62,21 +62,23 @@ pub struct Process {
     blobs: Blobs,
     sessions: BTreeMap<SessionId, Session>,
     pub writer: Writer,
+    pub watermarks: Bytes,
 }
 
 impl Process {
-    pub fn start(life: Life, config: Config, disk: &mut Disk, cx: &mut Context) -> Self {
+    pub fn start(life: Life, config: Config, disk: &mut Disk, watermarks: Bytes, cx: &mut Context) -> Self {
         // Start-up finds the damage that is there by then. The rest stands for bits that flip just afterwards.
         for blob in disk.rotten.extract_if(.., |_| cx.rng.percent(30)) {
             disk.blobs.remove(&blob);
         }
-        let image = disk.mount();
+        let image = DiskImage { watermarks: watermarks.clone(), ..disk.mount() };
         let clock_offset = cx.rng.span_ms(1..=1_000_000_000);
         let mut process = Process {
             life,
             peer: config.info.peer,
             writer: Writer::new(cx.now(), life, &image),
             node: Node::new(config, image, cx.now() + clock_offset).with_hook(cx.tripwire.hook()),
+            watermarks,
             clock_offset,
             next_poll: None,
             idle_polls: 0,
@@ -310,6 +312,7 @@ impl Process {
                 return Err(Exit::DiskFull);
             }
             Output::Disk(volume, op) => self.writer.write(volume, op, disk, cx),
+            Output::Watermarks(bytes) => self.watermarks = bytes,
             Output::Replay(replay) => {
                 let done_at = cx.now() + cx.rng.span_ms(1..=LONGEST_REPLAY_MS);
                 cx.agenda.add(done_at, Event::Host(self.life, HostEvent::Replay(replay.into())));

@@ -1,8 +1,7 @@
 //! When `memory` durability may lose what was mirrored.
 //!
 //! That is only when a shard goes on from its copies' disks, and every one of those copies has lost its page cache with
-//! some of the log or of its attachments in it, or its disk. A third copy that stays away does not count. Killing a
-//! process is no excuse, and nor is a power cut that finds all synced.
+//! some of the log or of its attachments in it, or its disk. Killing a process is no excuse, and nor is a power cut that finds all synced.
 
 use std::collections::BTreeSet;
 
@@ -39,8 +38,6 @@ pub struct PowerCuts {
     tailless: Set<Incarnation>,
     /// The epochs that have ended so on every copy.
     excused: BTreeSet<(ShardId, Epoch)>,
-    /// Those after which two such copies were back before the third. That is an excuse only if one of them goes on.
-    outrun: BTreeSet<(ShardId, Epoch)>,
 }
 
 impl PowerCuts {
@@ -53,24 +50,9 @@ impl PowerCuts {
         if view.charter.durability != Durability::Memory {
             return Vec::new();
         }
-        let mut cut = Vec::new();
-        for (&shard, config) in view.shards.iter().filter(|(_, it)| !it.last_proven.is_empty()) {
-            let is_tailless = |node| config.last_proven.get(node).is_some_and(|life| self.tailless.contains(life));
-            let back = Vec::from_iter(config.last_proven.keys().filter(|node| view.living(**node).is_some()));
-            let ended = match &config.primary {
-                None if config.last_proven.keys().all(is_tailless) => Some(config.epoch),
-                None => {
-                    if back.len() >= 2 && back.into_iter().all(is_tailless) {
-                        self.outrun.insert((shard, config.epoch));
-                    }
-                    None
-                }
-                Some(primary) => (config.epoch.0.checked_sub(1).map(Epoch))
-                    .filter(|last| is_tailless(&primary.node) && self.outrun.contains(&(shard, *last))),
-            };
-            cut.extend(ended.filter(|epoch| self.excused.insert((shard, *epoch))).map(|_| shard));
-        }
-        cut
+        let orphans = view.shards.iter().filter(|(_, it)| it.primary.is_none() && !it.last_proven.is_empty());
+        let cut = orphans.filter(|(_, it)| it.last_proven.values().all(|life| self.tailless.contains(life)));
+        cut.filter(|(shard, it)| self.excused.insert((**shard, it.epoch))).map(|(shard, _)| *shard).collect()
     }
 
     pub fn tails_lost_by(&self, shard: ShardId) -> usize {

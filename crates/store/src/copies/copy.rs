@@ -26,13 +26,16 @@ pub struct ShardCopy {
     remains: Option<Remains>,
     holdings: Holdings,
     role: Role,
+    /// The furthest that it has vouched for, or was found to go.
+    pub watermark: Position,
     pub scribe: Scribe,
 }
 
 impl ShardCopy {
     pub fn empty(shard: ShardId, limits: Limits) -> Self {
         let (log, scribe) = (Log::new(Snapshot::EMPTY), Scribe::new(shard, limits));
-        Self { shard, limits, log, remains: None, holdings: Holdings::default(), role: Role::Idle, scribe }
+        let (holdings, watermark) = (Holdings::default(), Position::ORIGIN);
+        Self { shard, limits, log, remains: None, holdings, role: Role::Idle, watermark, scribe }
     }
 
     pub fn found_blob(&mut self, blob: BlobId) {
@@ -51,6 +54,7 @@ impl ShardCopy {
                 self.mend();
             }
         }
+        self.watermark = self.log.tip();
     }
 
     /// An entry whose attachment is not here was torn, like one that is cut short.
@@ -224,6 +228,10 @@ impl ShardCopy {
         } else {
             durable
         };
+        if mirrored > self.watermark && durability != Durability::None {
+            self.watermark = mirrored;
+            events.push(Event::Reaches(self.shard, Some(mirrored)));
+        }
         let progress = Progress { mirrored, durable };
         let is_sync_wanted = match &mut self.role {
             Role::Primary(primary) => {

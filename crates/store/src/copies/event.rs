@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use upwell_protocol::events::LogEvent;
-use upwell_protocol::replication::{Attestation, Body, Message, ToFollower, ToPrimary};
+use upwell_protocol::replication::{Attestation, Body, Message, Position, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, DiskOp, Epoch, Lsn, ShardChange, ShardId};
 
 use super::log::Contents;
@@ -19,6 +19,8 @@ pub enum Event {
         attestation: Attestation,
     },
     Disk(DiskOp),
+    /// Comes before the copy vouches for so much, which it would have after a kill. `None` if the copy is given up.
+    Reaches(ShardId, Option<Position>),
     Propose(ShardChange),
     Log(Box<LogEvent>),
     /// This node is now primary. Nothing counts as saved until [`Event::Saved`] says so,

@@ -39,7 +39,8 @@ use std::{net::SocketAddr, sync::Arc};
 use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::{
-    BlobId, DiskSpace, Durability, Epoch, Files, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest,
+    BlobId, DiskSpace, Durability, Epoch, Files, Incarnation, Lsn, Peer, Set, ShardChange, ShardConfig, ShardId, Time,
+    View, earliest,
     replication::{Body, Mending, Message, Position, SaveCondition},
 };
 
@@ -54,6 +55,8 @@ const NEVER_SAVED: Lsn = Lsn(u64::MAX);
 /// The calls that only a primary can make do nothing on a shard that this node no longer leads.
 pub struct Copies {
     me: Peer,
+    /// The lives that had nothing which this one lacks.
+    lives: Vec<Incarnation>,
     limits: Limits,
     view: Option<Arc<View>>,
     copies: BTreeMap<ShardId, ShardCopy>,
@@ -84,6 +87,7 @@ impl Copies {
         }
         Self {
             me,
+            lives: vec![me.incarnation],
             limits,
             view: None,
             copies,
@@ -95,6 +99,18 @@ impl Copies {
             outbox: Vec::new(),
             due: Some(now),
         }
+    }
+
+    /// How far the copies were found to go.
+    pub fn reaches(&self) -> BTreeMap<ShardId, Position> {
+        let reaches = self.copies.iter().map(|(shard, copy)| (*shard, copy.watermark));
+        reaches.filter(|(_, reach)| *reach != Position::ORIGIN).collect()
+    }
+
+    /// For a node that knows its disk to have all that these lives had.
+    pub fn heir_of(mut self, lives: &[Incarnation]) -> Self {
+        self.lives.extend(lives);
+        self
     }
 
     /// First called once this incarnation has joined. Views may skip versions.
@@ -111,13 +127,14 @@ impl Copies {
                 self.copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, self.limits));
             }
             if config.primary.is_none() && config.last_proven.contains_key(&me.node) {
-                offers.push(self.offer(shard, config.version));
+                offers.push(self.offer(shard, config));
             }
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
             copy.configure(me, charter, config, &mut self.outbox);
             let at_full_strength = config.primary.is_some() && config.backups.len() + 1 >= full_strength;
             if !listed && (at_full_strength || config.lost) {
                 copy.release_blobs(&mut self.outbox);
+                self.outbox.push(Event::Reaches(shard, None));
                 self.copies.remove(&shard);
                 self.wal.forget(shard);
             }
@@ -125,12 +142,14 @@ impl Copies {
         self.set_offers(now, offers);
     }
 
-    fn offer(&self, shard: ShardId, version: u64) -> ShardChange {
+    fn offer(&self, shard: ShardId, config: &ShardConfig) -> ShardChange {
         let copy = self.copies.get(&shard);
         let reach = copy.and_then(ShardCopy::reach);
         let saved = copy.and_then(ShardCopy::remains).map(|remains| remains.saved());
         let saved = saved.or((self.is_unreadable && reach.is_none()).then_some(Position::ORIGIN));
-        ShardChange::Offer { shard, version, from: self.me, reach, damaged: saved.map(|at| (at.epoch, at.lsn)) }
+        let is_sure = config.last_proven.get(&self.me.node).is_some_and(|life| self.lives.contains(life));
+        let (version, damaged) = (config.version, saved.map(|at| (at.epoch, at.lsn)));
+        ShardChange::Offer { shard, version, from: self.me, reach, damaged, is_sure }
     }
 
     fn set_offers(&mut self, now: Time, offers: Vec<ShardChange>) {
@@ -149,9 +168,9 @@ impl Copies {
         let Body::Mending(mending) = message.body else { return copy.handle_message(from, message, &mut self.outbox) };
         let was_damaged = copy.remains().is_some();
         self.outbox.extend(copy.handle_mending(mending).map(|answer| send_mending(from, message.shard, answer)));
-        if was_damaged && copy.remains().is_none() {
+        if let Some(view) = self.view.as_ref().filter(|_| was_damaged && copy.remains().is_none()) {
             let offers =
-                self.offers.iter().map(ShardChange::subject).map(|(shard, version)| self.offer(shard, version));
+                self.offers.iter().map(ShardChange::subject).map(|(shard, _)| self.offer(shard, &view.shards[&shard]));
             self.set_offers(now, offers.collect());
         }
     }

@@ -341,7 +341,7 @@ impl World {
                 self.transmit(at, to.port().into(), Arrival::Message(me, message));
             }
             Event::Attest { attestation, .. } => self.hear(at, Some(attestation)),
-            Event::Log(_) => {}
+            Event::Log(_) | Event::Reaches(..) => {}
             Event::Propose(change) => self.transmit(at, at, Arrival::Proposal(change)),
             Event::Disk(op) => {
                 self.disk_ops += 1;

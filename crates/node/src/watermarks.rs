@@ -1,0 +1,101 @@
+//! How a node that has restarted knows that its disk has lost nothing.
+//!
+//! No disk can show that it is not an old copy. So before a node vouches for anything, it notes how far its disk goes
+//! in its machine's memory, where no copy of the disk has it. A life that finds these *watermarks*, and a disk that
+//! reaches them, has all that its *forebears* had. After the machine has restarted there are none, and nothing is known.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use upwell_protocol::replication::Position;
+use upwell_protocol::{DiskOp, Files, Incarnation, ShardId, codec};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const LIVES_KEPT: usize = 64;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Watermarks {
+    /// The forebears, and last the present life.
+    lives: Vec<Incarnation>,
+    copies: BTreeMap<ShardId, Position>,
+    /// The checksum of the coordinator's file as it was last synced and of each later write, with its sync's ticket.
+    records: Vec<(u64, u64)>,
+}
+
+impl Watermarks {
+    /// `copies` are how far those on the disk go.
+    pub fn new(me: Incarnation, left: &[u8], copies: BTreeMap<ShardId, Position>, coordinator: &Files) -> Self {
+        let left = Self::decode(left).unwrap_or_default();
+        let records = Vec::from_iter(coordinator.values().map(|file| (xxh3_64(file), 0)));
+        let is_reached = left.copies.iter().all(|(shard, mark)| copies.get(shard) >= Some(mark))
+            && left.records.iter().any(|(mark, _)| records.iter().any(|(found, _)| found == mark));
+        let mut lives = if is_reached { left.lives } else { Vec::new() };
+        lives.push(me);
+        lives.drain(..lives.len().saturating_sub(LIVES_KEPT));
+        Watermarks { lives, copies, records }
+    }
+
+    pub fn lives(&self) -> &[Incarnation] {
+        &self.lives
+    }
+
+    /// `None` if the copy has been given up.
+    pub fn note_copy(&mut self, shard: ShardId, reach: Option<Position>) {
+        match reach {
+            Some(reach) => self.copies.insert(shard, reach),
+            None => self.copies.remove(&shard),
+        };
+    }
+
+    pub fn note_coordinator_op(&mut self, op: &DiskOp) {
+        match (op, self.records.last_mut()) {
+            (DiskOp::Replace { bytes, .. }, _) => self.records.push((xxh3_64(bytes), u64::MAX)),
+            (DiskOp::Sync { ticket }, Some((_, awaited))) => *awaited = *ticket,
+            _ => {}
+        }
+    }
+
+    pub fn note_coordinator_synced(&mut self, ticket: u64) {
+        self.records.retain(|(_, awaited)| *awaited >= ticket);
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let body = Bytes::from(codec::encode(self));
+        codec::encode(&(checksum(&body), body)).into()
+    }
+
+    /// The end of a longer one may follow.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let ((sum, body), _): ((u64, Bytes), _) = codec::decode_first(bytes).ok()?;
+        (sum == checksum(&body)).then(|| codec::decode(&body).ok())?
+    }
+}
+
+fn checksum(body: &[u8]) -> u64 {
+    xxh3_64_with_seed(body, codec::FORMAT_VERSION.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn start(life: u64, left: &Watermarks, index: u64, record: &'static str) -> Watermarks {
+        let copies = [(ShardId(0), Position { index, ..Position::ORIGIN })].into();
+        Watermarks::new(Incarnation(life), &left.encode(), copies, &[("cluster".to_owned(), record.into())].into())
+    }
+
+    #[test]
+    fn a_life_has_forebears_only_if_its_disk_has_all_that_they_vouched_for() {
+        let mut first = start(1, &Watermarks::default(), 5, "a");
+        for op in [DiskOp::Replace { file: "cluster".into(), bytes: "b".into() }, DiskOp::Sync { ticket: 1 }] {
+            first.note_coordinator_op(&op);
+        }
+        let lives = |left: &Watermarks, index, record| start(2, left, index, record).lives().len();
+        assert_eq!([lives(&first, 5, "a"), lives(&first, 6, "b"), lives(&first, 4, "b")], [2, 2, 1]);
+        first.note_coordinator_synced(1);
+        assert_eq!([lives(&first, 5, "a"), lives(&first, 5, "b")], [1, 2]);
+        assert_eq!(lives(&start(3, &first, 5, "b"), 5, "b"), 3);
+        assert_eq!(start(4, &start(3, &first, 4, "b"), 5, "b").lives(), [3, 4].map(Incarnation));
+    }
+}

@@ -1,0 +1,71 @@
+//! Keeps a node's watermarks where they outlast its process, but not its machine's boot.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use upwell_link::{Fingerprint, private};
+use upwell_protocol::NodeId;
+
+/// Nobody removes the file of a node that was killed for good. So there are at most this many, besides those in use.
+const FILES_KEPT: usize = 1_000;
+
+pub struct WatermarkFile {
+    path: PathBuf,
+    file: File,
+}
+
+impl WatermarkFile {
+    /// Also returns what the last life left.
+    pub fn open(cluster: Fingerprint, node: NodeId) -> io::Result<(Self, Vec<u8>)> {
+        let folder = folder();
+        private::open_folder(&folder)?;
+        let (path, mut left) = (folder.join(format!("{cluster}-{node}")), Vec::new());
+        let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        // A copy of the node may be running.
+        file.try_lock()?;
+        file.read_to_end(&mut left)?;
+        sweep(&folder)?;
+        Ok((WatermarkFile { path, file }, left))
+    }
+
+    /// If that fails, the next life finds none.
+    pub fn write(&self, watermarks: &[u8]) {
+        if self.file.write_all_at(watermarks, 0).is_err() {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+impl Drop for WatermarkFile {
+    /// Closing is not enough while a child, between its fork and its exec, has a copy of the descriptor.
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
+/// For a cluster that has been stopped.
+pub fn remove_watermarks(cluster: Fingerprint) {
+    let files = private::check(&folder()).and_then(|()| fs::read_dir(folder())).into_iter().flatten().flatten();
+    let is_ours = |file: &fs::DirEntry| file.file_name().to_string_lossy().starts_with(&format!("{cluster}-"));
+    files.filter(is_ours).for_each(|file| remove_unless_in_use(&file.path()));
+}
+
+fn folder() -> PathBuf {
+    format!("/dev/shm/upwell-{}", rustix::process::geteuid().as_raw()).into()
+}
+
+fn remove_unless_in_use(path: &Path) {
+    if File::open(path).is_ok_and(|file| file.try_lock().is_ok()) {
+        let _ = fs::remove_file(path);
+    }
+}
+
+fn sweep(folder: &Path) -> io::Result<()> {
+    let dated = |entry: fs::DirEntry| Some((entry.metadata().ok()?.modified().ok()?, entry.path()));
+    let mut files: Vec<_> = fs::read_dir(folder)?.flatten().filter_map(dated).collect();
+    files.sort_unstable();
+    files.into_iter().rev().skip(FILES_KEPT).for_each(|(_, path)| remove_unless_in_use(&path));
+    Ok(())
+}
