@@ -10,7 +10,10 @@
 
 **Cost.** An image's header lists the paths of its outputs.
 
-## Still open
+## A replay that was itself killed
 
-A replay that is killed between making such a file, or a scratch file, and removing it leaves it for good (`tests/bugs/files/interrupted_replay_leaves_scratch_file.py`).
-The next replay cannot tell it from a later file of that name. What is left to try is to log which files a replay has made, before it makes them.
+One that was killed between making such a file, or a scratch file, and removing it left it for good: the next could not tell it from a later file of that name
+(`tests/bugs/files/interrupted_replay_leaves_scratch_file.py`). A replay now puts an empty flag beside a scratch file for as long as it has that, and the next one clears what it finds flagged.
+A restore gives what it puts back an extended attribute, where the file system has those.
+
+The log was not used for this. It takes nothing more for a call that has finished, and a restore has no step.

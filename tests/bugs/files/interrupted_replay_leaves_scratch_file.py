@@ -1,4 +1,4 @@
-# Bug F19: open.
+# Bug F19: fixed.
 """A task writes a scratch file and removes it, and is killed. Its replay makes the file again, and is killed before it
 has removed it. The next replay takes the file for somebody else's, and leaves it. Right: the folder ends up empty."""
 

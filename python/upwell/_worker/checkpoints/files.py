@@ -95,11 +95,12 @@ def _reopen(
     path: str, name: Any, mode: str, flags: int, position: int, size_bytes: int, read: contents.Contents | None
 ) -> io.FileIO:
     is_only_written = flags & os.O_ACCMODE == os.O_WRONLY
+    put_back = disks.absent(os.path.realpath(path)) if is_only_written else []
     if is_only_written:  # As a log is. Its reader may not mind which machine has which part.
-        disks.note_put_back(disks.absent(os.path.realpath(path)))
         os.makedirs(os.path.dirname(path), exist_ok=True)
     flags |= os.O_CREAT if is_only_written else 0
     file = io.FileIO(contents.reopen(path, read, flags) if read else os.open(path, flags, 0o666), mode)
+    disks.note_put_back(put_back)
     file.name = name if type(name) is not int else file.fileno()
     if (found_bytes := os.fstat(file.fileno()).st_size) < min(position, size_bytes):
         if not is_only_written:

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import os
+import shutil
 import zlib
 from collections.abc import Iterable
 from os import close, fstat, fsync, listdir, lstat, stat, statvfs
@@ -16,6 +17,7 @@ from os import open as open_for_real
 from stat import S_ISDIR
 
 from upwell._native import Recorder
+from upwell._process import process
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import native_reads
 
@@ -25,13 +27,15 @@ Disk = tuple[int, ...]
 _UNIQUE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
 _LOCAL = *_UNIQUE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
 _MAX_CREATIONS = 4096
+_PUT_BACK = "user.upwell.put_back"
 
 is_guarded = False
 """This is `upwell replay`, which has no private view of the disks and must leave them alone."""
 
 _creations: dict[str, tuple[int, bool]] = {}
 """By path, the site at which its removal is to be noted, and whether it is temporary."""
-_remade: set[str] = set()
+_remade: dict[str, str] = {}
+"""Each with its flag."""
 _put_back: set[str] = set()
 
 
@@ -84,8 +88,22 @@ def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool 
     _creations[path] = site, is_temporary or _creations.pop(path, (0, False))[1]
     if len(_creations) > _MAX_CREATIONS:
         _creations.pop(next(iter(_creations.copy())), None)
-    if is_logged and recall(site) and not exists(path):
-        _remade.add(path)
+    if is_logged and recall(site) and not is_remade(path):
+        _begin_to_remake(path)
+
+
+def _begin_to_remake(path: str) -> None:
+    """Unless the name is another file's by now. An empty *flag* beside it tells the next replay that it is not."""
+    job = process.actor.id if process.actor else (branch := Recorder.branch()) and branch.step
+    flag = os.path.join(os.path.dirname(path), f".upwell-{site_of(job, path):x}")
+    with unrecorded(), contextlib.suppress(OSError):
+        if exists(flag) and not is_guarded:
+            shutil.rmtree(path) if _is_folder(path) else os.remove(path)
+    if not exists(path):
+        _remade[path] = flag
+        with contextlib.suppress(OSError):
+            if not is_guarded:
+                close(open_for_real(flag, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600))
 
 
 def note_removal(path: str, *, is_move: bool) -> None:
@@ -98,7 +116,9 @@ def note_removal(path: str, *, is_move: bool) -> None:
 def forget(path: str) -> None:
     """A replay has come to its removal."""
     _creations.pop(os.path.normpath(path), None)
-    _remade.difference_update([each for each in _remade.copy() if _is_within(each, [os.path.normpath(path)])])
+    for each in [each for each in _remade.copy() if _is_within(each, [os.path.normpath(path)])]:
+        with unrecorded(), contextlib.suppress(OSError, KeyError):
+            os.remove(_remade.pop(each))
 
 
 def exists(path: str) -> bool:
@@ -159,12 +179,18 @@ def note_restore(put_back: list[str]) -> None:
 
 
 def absent(path: str) -> list[str]:
-    """What must be made for it to exist."""
-    return [] if exists(path) else [*missing_folders(path), path]
+    """What must be made for it to exist, or was by an earlier restore."""
+    with contextlib.suppress(OSError):
+        if not exists(path) or _PUT_BACK in os.listxattr(path):
+            return [*absent(folder), path] if (folder := os.path.dirname(path)) != path else []
+    return []
 
 
 def note_put_back(paths: list[str]) -> None:
     _put_back.update(paths)
+    for path in paths:
+        with contextlib.suppress(OSError):
+            os.setxattr(path, _PUT_BACK, b"")
 
 
 def take_away(path: str) -> None:
