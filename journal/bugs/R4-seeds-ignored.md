@@ -23,6 +23,5 @@ now holds the lock that NumPy's draws hold, and a branch whose state was dropped
 **Found since.** A state that was set through `np.random.get_bit_generator()` was overwritten at the first draw. That function now counts as reading the state
 (`state_of_bit_generator_is_ignored.py`).
 
-**Still open.** A seed is noticed only if it goes through the module's functions. One that is given to the global object itself, `np.random.mtrand._rand` or `random._inst`,
-may be replaced, and the task's other threads do not draw from it (`seed_on_the_global_object_is_lost.py`). NumPy's object is of a C class, whose methods cannot be watched.
-Comparing the state at the end of every task would find it, at some 10 µs a task, and was not tried.
+A seed was noticed only if it went through the module's functions. One that was given to the global object itself, `np.random.mtrand._rand` or `random._inst`, was lost to the task's
+other threads (`seed_on_the_global_object_is_lost.py`). The objects' own methods now lead to those functions.

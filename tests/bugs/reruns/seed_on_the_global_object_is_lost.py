@@ -1,4 +1,4 @@
-# Bug R4: open.
+# Bug R4: fixed.
 """A task seeds NumPy's global generator as an object, which is how scikit-learn's `check_random_state(None)` hands it
 out. A thread of the task then draws other numbers than that seed's."""
 

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import ctypes
+import gc
 import hashlib
 import struct
 import sys
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 from upwell._recording import unrecorded
 from upwell._worker import gpus
@@ -25,16 +27,28 @@ class StandardGenerator(Generator):
             stand_in.__self__ = self.instance
             setattr(self.instance, name, stand_in)
         for name in "seed", "getstate", "setstate":
-            self.watch(random, name)
+            setattr(self.instance, name, self.watch(random, name))
 
     def get_state(self) -> Any:
-        return self.instance.getstate()
+        return type(self.instance).getstate(self.instance)
 
     def set_state(self, state: Any) -> None:
-        self.instance.setstate(state)
+        type(self.instance).setstate(self.instance, state)
 
     def set_seed(self, seed: bytes) -> None:
-        self.instance.seed(seed)
+        type(self.instance).seed(self.instance, seed)
+
+
+class _OfOneInstance(NamedTuple):
+    """In place of a method. The engine, and the functions of NumPy that it calls, are given the real one."""
+
+    instance: Any
+    function: Any
+    real: Any
+
+    def __get__(self, instance: Any, cls: Any = None) -> Any:
+        is_watched = instance is self.instance and not sites.is_by(sys._getframe(1), sites.Author.ENGINE)
+        return self.function if is_watched else self.real.__get__(instance, cls)
 
 
 class NumPyGenerator(Generator):
@@ -50,6 +64,14 @@ class NumPyGenerator(Generator):
         for name in "seed", "get_state", "set_state", "get_bit_generator", "set_bit_generator":
             if hasattr(module, name):
                 self.watch(module, name)
+        self._watch_instance(module)
+
+    def _watch_instance(self, module: Any) -> None:
+        """Libraries hand it out, as scikit-learn does. It can have no attributes, so its class is changed."""
+        methods = gc.get_referents(vars(type(self.instance)))[0]
+        for name in "seed", "set_state":
+            methods[name] = _OfOneInstance(self.instance, getattr(module, name), methods[name])
+        ctypes.pythonapi.PyType_Modified(ctypes.py_object(type(self.instance)))
 
     def _use(self, bitgen: Any) -> None:
         self.instance.__init__(SimpleNamespace(capsule=bitgen.capsule, lock=self.guard))

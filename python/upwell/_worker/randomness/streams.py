@@ -172,8 +172,8 @@ class Generator(abc.ABC):
             finally:
                 self.guard.unmark()
 
-    def watch(self, module: Any, name: str) -> None:
-        """For a function that sets or reads the state."""
+    def watch(self, module: Any, name: str) -> Any:
+        """For a function that sets or reads the state. Returns what stands in for it."""
         real = getattr(module, name)
 
         def watched(*args: Any, **keywords: Any) -> Any:
@@ -185,4 +185,4 @@ class Generator(abc.ABC):
                     return real(*args, **keywords)
             return self.set_seed(entropy.draw(sites.at(sys._getframe().f_back, "seed", self.name), SEED_BYTES))
 
-        sites.replace(module, name, watched, self.guard)
+        return sites.replace(module, name, watched, self.guard)
