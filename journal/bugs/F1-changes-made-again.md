@@ -20,9 +20,12 @@ A program that ran ahead did not wait for the two saves, so a node that lost its
 **Cost.** Two saves and a sync for a change, where a task had none. With three nodes on one disk, at a load of about 60, writing a small file took 13 ms,
 a rename 6.5 ms, a flushed line 5.3 ms, a small read 0.8 ms and a bare append 0.04 ms. Each is the mean of one run of 100 or more. The tape's entries for files, commands and responses have a new format.
 
-**Still open.** An append by `os.write` to a bare descriptor is sent to the log, but waits for no save and no sync. The main job makes one for every call, and
-two saves and a sync would have multiplied its overhead. It is exact through a worker's death, but the last few before a machine's may be made twice
-(`tests/bugs/files/hot_loop_appends_twice.py`). Closing the descriptor now waits, so code that opens it for each line loses at most the one that it was writing.
+**Bare appends.** An append by `os.write` to a bare descriptor is sent to the log, but waits for no save and no sync. The main job makes one for every call, and
+two saves and a sync would have multiplied its overhead. So the last few before a machine's death were made twice (`hot_loop_appends_twice.py`).
+Now the first append to an empty file waits, and a re-run that was the file's only writer leaves out each append whose very bytes it finds in their place.
+
+**Still open.** They may still be made twice if the file has had another writer, or if they hold a time that was not saved (`hot_loop_appends_twice_to_a_shared_file.py`).
+Equal bytes may then be another's, and to leave them out would lose a line. Closing the descriptor waits, so code that opens it for each line loses at most the one that it was writing.
 
 [The documents](../../docs/inputs.md#changes-are-made-once) list what no engine can give. A `flock` is recorded too, and is taken again if its file was still open. Besides: a child that is waited for in a later call than
 started it, or that may have been talked to in a way that is not recorded, is started again. And code that keeps ending its own process is at last made to forget

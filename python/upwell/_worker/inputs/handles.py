@@ -95,6 +95,10 @@ class Handle:
         """What the log says was written to it is not there, and is written again."""
         self.is_trace = False
         """A bare descriptor that appends, as hot loops have. It waits for no save and no sync until it is closed."""
+        self._opening = b""
+        """How its first write began."""
+        self._is_alone = self._may_have_tail = False
+        """An earlier attempt was the file's only writer, and may have appended more than the log has."""
         self._is_new = False
         """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
         self.first_inode = self.inode
@@ -166,6 +170,7 @@ class Handle:
     def note_reopening(self, *, is_gone: bool) -> None:
         """An image has been restored. If the file `is_gone`, a placeholder has its number."""
         self.inode, self._is_real = fstat(self.descriptor).st_ino, self._is_real and not is_gone
+        self._may_have_tail = self._is_alone
 
     def read(self, size_bytes: int | None = -1) -> bytes:
         wanted_bytes = -1 if size_bytes is None else size_bytes
@@ -320,10 +325,12 @@ class Handle:
     def _write_once(self, data: Any) -> int:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
         request = None
+        self._opening = self._opening if self._total_bytes else bytes(data[:_SAMPLE_BYTES])
         while self._logged_bytes <= self._total_bytes and (request := Request(self._writes)).is_logged:
             past: _Written = request.outcome()
             is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
             self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
+            self._may_have_tail = self._is_alone = is_own and past.position == past.total_bytes and not self.is_lost
             if self._flags & os.O_APPEND and not self.is_lost:
                 lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
         if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
@@ -332,8 +339,8 @@ class Handle:
         else:
             assert request is not None
             self._go_live(may_create=True)
-            if self.is_trace:
-                count = request.carry_out(lambda: _write_logged(self.descriptor, data), self._written)
+            if self.is_trace and (self._total_bytes or fstat(self.descriptor).st_size):
+                count = request.carry_out(lambda: self._trace(data), self._written)
                 outside.save(waits=False)
             else:
                 is_done = request.was_begun and self._was_appended(data, request.intent)
@@ -343,12 +350,26 @@ class Handle:
         self._total_bytes += count
         return count
 
+    def _trace(self, data: Any) -> int:
+        """The file itself shows the appends that were not saved, if nobody else had written to it.
+
+        Another that has begun since would begin as this one did, so such bytes prove nothing.
+        """
+        if self._may_have_tail and self._opening and data[:_SAMPLE_BYTES] != self._opening:
+            with contextlib.suppress(OSError), io.FileIO(f"{_DESCRIPTORS}/{self.descriptor}") as file:
+                if _read_at(file.fileno(), len(data), self._total_bytes) == data:
+                    lseek(self.descriptor, self._total_bytes + len(data), os.SEEK_SET)
+                    return len(data)
+        self._may_have_tail = False
+        return _write_logged(self.descriptor, data)
+
     def _write_now(self, data: Any) -> int:
         count = _write_logged(self.descriptor, data)
         disks.sync(self.descriptor)
         return count
 
     def _written(self, count: int) -> _Written:
+        self._is_alone = self.tell() == self._total_bytes + count
         return _Written(self._token, self._total_bytes + count, count, self.tell())
 
     def _was_appended(self, data: Any, size_bytes: int) -> bool:
