@@ -1,4 +1,4 @@
-# Bug R3: open.
+# Bug R3: fixed.
 """A task asks for its PID once, and has a command look at that process at each step. Its re-run is given the old PID,
 which the command does not find, so the task fails."""
 
@@ -22,6 +22,7 @@ def watch(sink):
     pid = os.getpid()
     for _ in range(60):
         ray.get(sink.add.remote(subprocess.check_output(["cat", f"/proc/{pid}/statm"])))
+        subprocess.run(["taskset", "-p", str(pid)], check=True, capture_output=True)
         time.sleep(0.04)
     return "done"
 

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, disks, entropy, handles, outside, sites
+from upwell._worker.inputs import branches, disks, entropy, handles, locations, outside, sites
 from upwell._worker.inputs.outside import Request, Summary
 
 _WORDS = re.compile(r"""[^\s'"<>|&;=()]+""")
@@ -158,7 +158,7 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         if not (asker := outside.asker()) or isinstance(options.get("stdin"), _Pipe):
             return real(*args, **keywords)
         site, watch = _site_for(asker[0], options), _Watch(options)
-        act = functools.partial(real, *args, **keywords)
+        act = functools.partial(real, *map(locations.present_command, args[:1]), *args[1:], **keywords)
         if (request := Request(site)).is_logged:
             if (past := recall(site ^ 1)) and past[0].is_lost():
                 with unrecorded(), contextlib.suppress(Exception):
@@ -220,7 +220,7 @@ class _Child:
 
             def start_for_real() -> None:
                 watch.begin()
-                start(self, **options)
+                start(self, **options | {"args": locations.present_command(options["args"])})
 
             if child.is_idler:
                 _start_idler(functools.partial(start, self), options, trace and trace.echo)

@@ -23,6 +23,8 @@ _TAKE_A_PID: dict[str, dict[str, tuple[int, ...]]] = {
     "resource": {"prlimit": (0,)},
 }
 """Which arguments of each function are PIDs."""
+_WATCHERS = "ps|top|lsof|pidstat|pstree|taskset|renice|ionice|chrt|prlimit|py-spy"
+_IN_A_COMMAND = re.compile(rf"(/proc/|\b(?:{_WATCHERS})(?:[ \0][^|;&\n]*?)?[ \0](?:-c?p|--pid)[ \0=]*)(\d+)\b")
 _OF_A_PROCESS = re.compile(r"^/proc/(\d+)(?=/|$)")
 
 _real_pid, _real_parent, _real_host, _real_address = os.getpid, os.getppid, socket.gethostname, socket.gethostbyname
@@ -55,6 +57,17 @@ def present_pid(pid: Any) -> Any:
 def present_path(path: str) -> str:
     """For what is under /proc."""
     return _OF_A_PROCESS.sub(lambda found: f"/proc/{present_pid(int(found[1]))}", path) if told else path
+
+
+def present_command(command: Any) -> Any:
+    """Only where a number can be nothing but a PID. One that is given to `kill` stays, or the replay would die too."""
+    if not any(kind == "getpid" and pid != _real_pid() for kind, pid in told.copy()):
+        return command
+    if isinstance(command, str):
+        return _IN_A_COMMAND.sub(lambda found: f"{found[1]}{present_pid(int(found[2]))}", command)
+    if not isinstance(command, list | tuple) or not all(isinstance(it, str | os.PathLike) for it in command):
+        return command
+    return present_command("\0".join(map(os.fsdecode, command))).split("\0")
 
 
 def _record(name: str, module: Any) -> None:
