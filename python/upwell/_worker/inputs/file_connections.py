@@ -11,8 +11,8 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
-from upwell._worker.inputs import connections, outside
-from upwell._worker.inputs.statements import OWN_QUERY, ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
+from upwell._worker.inputs import connections, outside, temporary_tables
+from upwell._worker.inputs.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
 
 
 def _frame_of(asker: Any) -> FrameType | None:
@@ -192,7 +192,7 @@ class Connection(connections.Connection):
 
     def set_trace_callback(self, trace_callback: Any) -> None:
         def trace(text: str) -> None:
-            if text != OWN_QUERY:
+            if not text.startswith(temporary_tables.OWN):
                 trace_callback(text)
 
         super().set_trace_callback(None if trace_callback is None else trace)

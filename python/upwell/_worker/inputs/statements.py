@@ -13,18 +13,16 @@ import copy
 import itertools
 import re
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._native import Recorder
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded
-from upwell._worker.inputs import disks, native_reads, outside, sites
+from upwell._worker.inputs import disks, native_reads, outside, sites, temporary_tables
 from upwell._worker.inputs.outside import Request
 
-OWN_QUERY = "select changes() as _upwell"
-"""The user's trace leaves it out."""
 ROWS_AT_A_TIME = 10_000
 _END = object()
 _BATCH_BYTES, _VALUE_BYTES = 1 << 20, 8
@@ -39,6 +37,10 @@ _TARGET = re.compile(rf"\b(?:into|update(?:\s+or\s+\w+)?|delete\s+from|table|vie
 _TEMPORARY = re.compile(
     rf"(?:create\s+temp\w*\s+\w+|attach\b.*(?::memory:|'').*\bas){_NAME}|\stemp\.(\w+)", re.IGNORECASE
 )
+_COPIES = re.compile(r"\bselect\b|\bupdate\b.*\bfrom\b", re.IGNORECASE | re.DOTALL)
+_OVERWRITES = re.compile(r"\b(?:replace|conflict)\b", re.IGNORECASE)
+_MAX_COPIED_ROWS = 1_000_000
+"""No more of one connection's temporary tables are logged."""
 _LASTING_PRAGMA = re.compile(r"(user_version|schema_version|application_id)\s*[=(]", re.IGNORECASE)
 
 _ahead: dict[tuple[Any, ...], collections.deque[Outcome]] = {}
@@ -70,6 +72,7 @@ class Outcome(NamedTuple):
     """What `changes()` gives."""
     drawn: int = 0
     """How many rows were taken from an iterator."""
+    copied: Sequence[temporary_tables.Rows] = ()
 
 
 class Failure:
@@ -96,6 +99,7 @@ class Session:
         self._last_skipped: Outcome | None = None
         self._private = {"temp"}
         """The names of the tables and databases that end with the connection."""
+        self._copied_rows = 0
         self._batches: dict[int, Callable[[], None]] = {}
         """By thread, what logs the rows that it has run from an iterator so far."""
 
@@ -130,12 +134,28 @@ class Session:
             if is_commit:
                 found.begin(checksum)
             with unrecorded():
-                outcome, cursor = self._execute(connection, statement)
+                outcome, cursor = self._execute_and_copy(connection, statement)
         found.end(outcome._replace(checksum=checksum, last_changes=_last_changes(connection, outcome)))
         self._has_written |= outcome.changes > 0
         if self._has_written and not outcome.in_transaction and not found.was_begun:
             outside.save()
         return outcome, cursor
+
+    def _execute_and_copy(self, connection: Any, statement: Statement) -> tuple[Outcome, Any]:
+        may_be_private = len(self._private) > 1 or _TEMPORARY.search(statement.text)
+        parts = filter(self._is_private, _parts_of(statement)) if may_be_private else ()
+        text = " ".join(part.text for part in parts if _COPIES.search(part.text))
+        if not text or (room := _MAX_COPIED_ROWS - self._copied_rows) <= 0:
+            return self._execute(connection, statement)
+        last, copied = {}, []
+        with contextlib.suppress(_sqlite3.Error, ValueError):
+            if statement.verb == "insert" and statement.method != "executescript" and not _OVERWRITES.search(text):
+                last = temporary_tables.last_rows(connection, text)
+        outcome, cursor = self._execute(connection, statement)
+        with contextlib.suppress(_sqlite3.Error, ValueError):
+            copied = temporary_tables.copy(connection, text, last, outcome.changes, room)
+        self._copied_rows += sum(len(it.rows) for it in copied)
+        return outcome._replace(copied=copied if self._copied_rows < _MAX_COPIED_ROWS else ()), cursor
 
     def run_drawn(self, connection: Any, frame: FrameType | None, text: str, rest: Iterator[Any]) -> int:
         """Each row is run before the next is drawn, since the iterator may reuse it, fail, or use the database."""
@@ -258,9 +278,13 @@ class Session:
             held, self.held = self.held, []
             with unrecorded():
                 _sqlite3.Connection.rollback(connection)
-                for each, _ in held if statement.verb != "rollback" and not outcome.error else ():
+                for each, past in held if statement.verb != "rollback" and not outcome.error else ():
                     for part in filter(self._is_private, _parts_of(each)):
                         self.skipped_changes -= self._execute(connection, part)[0].changes
+                    before = connection.total_changes
+                    for rows in past.copied:
+                        temporary_tables.put_back(connection, rows)
+                    self.skipped_changes -= connection.total_changes - before
                 _sqlite3.Connection.commit(connection)
 
     def _is_private(self, statement: Statement) -> bool:
@@ -338,7 +362,7 @@ def _fixed(value: Any) -> Any:
 def _last_changes(connection: Any, outcome: Outcome) -> int:
     with contextlib.suppress(_sqlite3.Error):
         if outcome.lastrowid is not None:
-            return int(_sqlite3.Cursor(connection).execute(OWN_QUERY).fetchone()[0])
+            return int(_sqlite3.Cursor(connection).execute(f"{temporary_tables.OWN} select changes()").fetchone()[0])
     return 0
 
 
