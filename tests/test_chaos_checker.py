@@ -17,7 +17,7 @@ class Run:
 
     def __init__(self):
         self.ops, self.faults, self.shown, self.log = [], [], [], ""
-        self.entries, self.chain, self.warnings = [], "", {"diverged:rollout": ""}
+        self.entries, self.chain, self.warnings = [], "", {}
         self.driver, self.runs_ahead = "1", False
         self.task("put", "put", digest("put"))
         self.task("draw", "unseeded", "1234")
@@ -39,7 +39,7 @@ class Run:
         for step, action, reply in [(0, seeded, first), (1, "earlier", replies[1]), (0, seeded, first)]:
             self.shown.append({"is": "shown", "rollout": "walk", "step": step, "action": action, "reply": list(reply)})
         self.submit("walk", "rollout", ledger="shared", size=0, steps=2, seeded_steps=1, races=False)
-        self.read("walk", value_of("walk", "0000") | {"actions": [seeded, "later"], "replies": replies})
+        self.read("walk", value_of("walk", "0000") | {"actions": [seeded, "earlier"], "replies": replies})
         self.submit("history", "history", ledger="shared")
         self.read("history", self.entries)
         self.op({"f": "open", "actor": "shared"}, id="1")
@@ -55,14 +55,24 @@ class Run:
         self.fail("heckle", "TaskCancelledError")
         self.op({"f": "reuse-a-name"}, rounds=[["1", ["1", "1"]], [None, [None, None]]])
         self.op({"f": "ordinary", "count": 2}, told=["a", "b"], kept=["b", "a"])
-        self.op({"f": "fickle", "count": 1}, told=["a"], death="Fickle.draw was run again")
+        self.op({"f": "fickle", "count": 1}, told=["a"], kept=["a"])
         self.op({"f": "trial"}, told=["1"], kept=["0", "1"])
 
     def sight(self, value, by, **more):
         self.shown.append({"is": "saw", "name": "child", "value": value, "by": by, **more})
 
-    def stream(self, first, again):
-        self.op({"f": "stream", "name": "flow", "size": 0, "length": 2, "is_seeded": True}, first=first, again=again)
+    def stream(self, first, again, source="seeded"):
+        self.op({"f": "stream", "name": "flow", "size": 0, "length": 2, "source": source}, first=first, again=again)
+
+    def mix_runs(self, source):
+        items = [{"value": value_of("flow", digest("flow", run, run)) | {"run": run}} for run in range(2)]
+        self.stream(items, items, source)
+
+    def change_action(self, step):
+        self.answer("walk")["value"]["actions"][step] = "later"
+
+    def kill_fickle(self, checkpoint, death="Fickle.draw was run again"):
+        self.op({"f": "fickle", "checkpoint": checkpoint}, death=death)
 
     def cancel_calls(self, entries):
         replies = [{"error": "TaskCancelledError"}, {"value": [0, "0000", "c 1 a 7"]}]
@@ -96,6 +106,9 @@ class Run:
         self.answer("fragile").update({"is": "fail", "error": "WorkerCrashedError", "message": ""})
 
     def broken_rules(self, folder, killed=False):
+        return {violation.rule for violation in self.violations(folder, killed) if not violation.open_bug}
+
+    def violations(self, folder, killed=False):
         lines = [{"is": "connected", "driver": self.driver, "runs_ahead": self.runs_ahead}]
         for op, (asked, answer) in enumerate(self.ops):
             lines += [{"op": op, "is": "invoke", **asked}, *([{"op": op, **answer}] if answer else [])]
@@ -104,7 +117,7 @@ class Run:
         for name, notes in records.items():
             (folder / f"{name}.jsonl").write_text("".join(json.dumps({"t": 5, **note}) + "\n" for note in notes))
         (folder / "node.log").write_text(self.log)
-        return {violation.rule for violation in check(History.load(folder), folder)}
+        return check(History.load(folder), folder)
 
 
 def value_of(name, head):
@@ -141,9 +154,8 @@ DOCTORED = {
     "a task ran in the wrong environment": lambda run: run.shown.append(STAY | {"variable": None}),
     "two reads of a stream differ": lambda run: run.stream(run.items, run.items[::-1]),
     "an item is out of its place": lambda run: run.stream(run.items[::-1], run.items[::-1]),
-    "a stream mixed two runs in silence": lambda run: run.stream(
-        *[[{"value": item["value"] | {"run": index}} for index, item in enumerate(run.items)]] * 2
-    ),
+    "a stream mixed two runs": lambda run: run.mix_runs("recorded"),
+    "a stream mixed two runs in silence": lambda run: run.mix_runs("noise"),
     "a stream ended early": lambda run: run.stream(run.items[:1], run.items[:1]),
     "a cancellation was dropped": lambda run: run.op({"f": "cancel-tasks"}, result={"value": None}),
     "a cancelled call out of its place": lambda run: run.cancel_calls(["c 1 a 7", "c 0 a 7"]),
@@ -155,10 +167,10 @@ DOCTORED = {
     "a list raised the wrong error": lambda run: run.op({"f": "outrun", "name": "quick"}, raised="none"),
     "a lookup was out of date": lambda run: run.op({"f": "reuse-a-name"}, rounds=[[None, [None, "1"]]]),
     "an ordinary program got a wrong answer": lambda run: run.op({"f": "ordinary", "count": 1}, told="a", kept="aa"),
-    "an actor died without naming the call that differed": lambda run: run.op({"f": "fickle"}, death="of nothing"),
+    "an actor died for good": lambda run: run.kill_fickle("auto", death="of nothing"),
     "a call with no retries ran twice, or was answered unrun": lambda run: run.op({"f": "trial"}, told="1", kept="11"),
     "a warning about code that should recover exactly": lambda run: run.warnings.update({"diverged:feed": ""}),
-    "a rollout differed in silence": lambda run: run.warnings.clear(),
+    "a rollout differed in silence": lambda run: run.change_action(1),
     "never answered": lambda run: run.submit("hangs", "put", outcome=None),
     "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
     "no recovery after the faults had stopped": lambda run: run.faults.append({"is": "stuck"}),
@@ -170,7 +182,7 @@ DOCTORED = {
 
 
 def test_an_honest_record_passes(tmp_path):
-    assert Run().broken_rules(tmp_path) == set()
+    assert Run().violations(tmp_path) == []
 
 
 @pytest.mark.parametrize("rule", DOCTORED)
@@ -178,6 +190,20 @@ def test_a_doctored_record_is_caught(rule, tmp_path):
     run = Run()
     DOCTORED[rule](run)
     assert rule in run.broken_rules(tmp_path)
+
+
+def test_a_warning_excuses_nothing_and_a_known_issue_only_the_program_that_meets_it(tmp_path):
+    def bugs_blamed(doctor, *how):
+        run = Run()
+        run.warnings = dict.fromkeys(["diverged:rollout", "diverged:noisy_stream", "diverged:Fickle"], "")
+        doctor(run, *how)
+        return {violation.open_bug for violation in run.violations(tmp_path)}
+
+    assert bugs_blamed(Run.mix_runs, "noise") == {"R9"}
+    assert bugs_blamed(Run.change_action, 1) == {"R2"}
+    assert bugs_blamed(Run.kill_fickle, "auto") == {"R8"}
+    assert bugs_blamed(Run.mix_runs, "recorded") == bugs_blamed(Run.kill_fickle, "every_call") == {None}
+    assert None in bugs_blamed(Run.change_action, 0)
 
 
 @pytest.mark.parametrize("applied", [True, False])
@@ -252,6 +278,5 @@ def test_the_checker_imports_neither_the_engine_nor_the_clients(pytestconfig):
 def test_a_stuck_run_is_reported_with_its_diagnosis_and_without_its_whole_status(tmp_path):
     run = Run()
     run.faults.append({"is": "stuck", "status": {"nodes": "pages of counts"}, "diagnosis": ["node5 is silent"]})
-    run.broken_rules(tmp_path)
-    (violation,) = check(History.load(tmp_path), tmp_path)
+    (violation,) = run.violations(tmp_path)
     assert "node5 is silent" in violation.evidence and "pages of counts" not in violation.evidence

@@ -9,7 +9,7 @@ CANCELLED = {"TaskCancelledError", "RayTaskError(TaskCancelledError)", "TaskAbor
 
 def check(history: History) -> Iterator[Violation]:
     judges = {
-        "stream": _stream_is_whole,
+        "stream": _stream_is_one_run,
         "cancel-tasks": _task_stopped,
         "cancel-calls": _calls_kept_their_places,
         "outrun": _error_came_first,
@@ -19,17 +19,23 @@ def check(history: History) -> Iterator[Violation]:
             yield from judges[op.asked["f"]](op)
 
 
-def _stream_is_whole(op: Op) -> Iterator[Violation]:
+def _stream_is_one_run(op: Op) -> Iterator[Violation]:
     asked, first = op.asked, op.answer["first"]
     if first != op.answer["again"]:
         yield Violation("P2", "two reads of a stream differ", str(op))
     values = [one["value"] for one in first if "value" in one]
-    runs = ["seeded" if asked["is_seeded"] else value["run"] for value in values]
+    runs = ["seeded" if asked["source"] == "seeded" else value["run"] for value in values]
+    if has_mixed_runs(op):
+        yield Violation("P2", "a stream mixed two runs", str(op), "R9" if asked["source"] == "noise" else None)
     due = [(digest(asked["name"], run, index), asked["size"], True) for index, run in enumerate(runs)]
     if [(value["head"], value["size"], value["intact"]) for value in values] != due:
         yield Violation("P2", "an item is out of its place", str(op))
     if not len(values) == len(first) == asked["length"]:
         yield Violation("P1", "a stream ended early", str(op))
+
+
+def has_mixed_runs(stream: Op) -> bool:
+    return len({one["value"].get("run") for one in stream.answer.get("first", []) if "value" in one}) > 1
 
 
 def _error_came_first(op: Op) -> Iterator[Violation]:

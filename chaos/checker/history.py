@@ -13,6 +13,8 @@ class Violation(NamedTuple):
     promise: str
     rule: str
     evidence: str
+    # The known issue that makes this check fail for this program. Any violation without one fails the run.
+    open_bug: str | None = None
 
     def __str__(self) -> str:
         return f"{self.promise}, {self.rule}: {self.evidence}"

@@ -1,21 +1,26 @@
-"""An ordinary program comes back exactly, and is warned of nothing. What cannot come back exactly says so."""
+"""An ordinary program comes back exactly, and is warned of nothing. One that draws noise must be exact too."""
 
 from collections.abc import Iterator
 
+from chaos.checker.extras import has_mixed_runs
 from chaos.checker.history import History, Op, Violation
 
 # The keys of the warnings that the workload earns. The first four draw noise that the engine cannot see.
-# A warning excuses no call that is applied twice: `actors` judges that alone.
-EARNED = {"diverged:rollout", "diverged:experiment", "diverged:Fickle", "diverged:stream"}
+# A warning excuses no wrong answer.
+EARNED = {"diverged:rollout", "diverged:experiment", "diverged:Fickle", "diverged:noisy_stream"}
 EARNED |= {"checkpoint:ThreadedLedger", "restarted:Trial"}
 
 
 def check(history: History) -> Iterator[Violation]:
-    judges = {"ordinary": _is_exact, "fickle": _is_exact_or_dead, "trial": _ran_at_most_once}
+    judges = {"ordinary": _is_exact, "fickle": _is_alive_and_exact, "trial": _ran_at_most_once}
     for op in history.ops:
         if op.asked["f"] in judges and op.outcome == "ok":
             yield from judges[op.asked["f"]](op)
-    misled = {history.submissions[name].client for name in rollouts_that_differed(history)}
+    differed = [history.submissions[name] for name in rollouts_that_differed(history)]
+    for op in differed:
+        bug = "R2" if op.asked["seeded_steps"] < op.asked["steps"] else None
+        yield Violation("replay", "a rollout's result has actions that were never applied", str(op), bug)
+    misled = {op.client for op in differed}
     mixed = {op.client for op in history.ops if op.asked["f"] == "stream" and op.outcome == "ok" and has_mixed_runs(op)}
     for client, notes in history.notes.items():
         for warnings in (note["warnings"] for note in notes if note["is"] == "warned"):
@@ -26,12 +31,8 @@ def check(history: History) -> Iterator[Violation]:
                     )
             if client in misled and "diverged:rollout" not in warnings:
                 yield Violation("replay", "a rollout differed in silence", client)
-            if client in mixed and "diverged:stream" not in warnings:
+            if client in mixed and "diverged:noisy_stream" not in warnings:
                 yield Violation("replay", "a stream mixed two runs in silence", client)
-
-
-def has_mixed_runs(stream: Op) -> bool:
-    return len({one["value"].get("run") for one in stream.answer.get("first", []) if "value" in one}) > 1
 
 
 def rollouts_that_differed(history: History) -> Iterator[str]:
@@ -48,11 +49,12 @@ def _is_exact(op: Op) -> Iterator[Violation]:
         yield Violation("replay", "an ordinary program got a wrong answer", str(op))
 
 
-def _is_exact_or_dead(op: Op) -> Iterator[Violation]:
+def _is_alive_and_exact(op: Op) -> Iterator[Violation]:
     if "death" not in op.answer:
         yield from _is_exact(op)
-    elif "Fickle.draw" not in op.answer["death"]:
-        yield Violation("replay", "an actor died without naming the call that differed", str(op))
+    else:
+        was_replayed = op.asked["checkpoint"] == "auto" and "Fickle.draw was run again" in op.answer["death"]
+        yield Violation("P3", "an actor died for good", str(op), "R8" if was_replayed else None)
 
 
 def _ran_at_most_once(op: Op) -> Iterator[Violation]:

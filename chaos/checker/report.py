@@ -5,7 +5,6 @@ from pathlib import Path
 
 from chaos.checker import check
 from chaos.checker.history import History
-from chaos.checker.replays import has_mixed_runs, rollouts_that_differed
 
 SHOWN_PER_RULE = 3
 SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-name", "outrun", "restart"}
@@ -13,11 +12,14 @@ SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-
 
 def judge(folder: Path) -> bool:
     history = History.load(folder)
-    violations = check(history, folder)
+    found = check(history, folder)
+    violations = [violation for violation in found if not violation.open_bug]
     for title, counts in _figures(history).items():
         print(f"{title} ({counts.total()}):", ", ".join(f"{name} {count}" for name, count in sorted(counts.items())))
     waits = [op.answer["t"] - op.asked["t"] for op in history.ops if op.answer]
     print(f"Longest wait for an answer: {max(waits, default=0):.1f} s")
+    for (bug, rule), count in sorted(Counter((it.open_bug, it.rule) for it in found if it.open_bug).items()):
+        print(f"XFAIL {bug} is a known issue: {rule} ({count})")
     by_rule = defaultdict(list)
     for violation in violations:
         by_rule[violation.promise, violation.rule].append(violation)
@@ -26,7 +28,11 @@ def judge(folder: Path) -> bool:
             print(f"VIOLATION {violation}")
         if len(alike) > SHOWN_PER_RULE:
             print(f"... and {len(alike) - SHOWN_PER_RULE} more like that")
-    print(f"FAILED with {len(violations)} violations" if violations else "PASSED with no violation")
+    print(
+        f"FAILED with {len(violations)} violations"
+        if violations
+        else "PASSED with no violation but those of known issues"
+    )
     return not violations
 
 
@@ -47,7 +53,6 @@ def _figures(history: History) -> dict[str, Counter]:
         "Reads": Counter("by ID" if read.asked.get("by_id") else "by ref" for read in reads),
         "Errors read": Counter(read.answer["error"] for read in reads if read.outcome == "fail"),
         "Rollouts that were run again": Counter(_rerun_rollouts(history)),
-        "Rollouts that differed": Counter(unseeded=len(set(rollouts_that_differed(history)))),
     }
 
 
@@ -61,13 +66,13 @@ def _reads_ahead(history: History):
 def _extras(history: History):
     for op in history.ops:
         if op.asked["f"] in SCENARIOS and op.outcome == "ok":
-            yield "stream that diverged" if has_mixed_runs(op) else op.asked["f"]
+            yield op.asked["f"]
 
 
 def _programs(history: History):
     for op in history.ops:
         if op.asked["f"] in ("ordinary", "fickle", "trial") and op.outcome == "ok":
-            yield "fickle and dead" if "death" in op.answer else op.asked.get("program", op.asked["f"])
+            yield op.asked.get("program", op.asked["f"])
 
 
 def _rerun_rollouts(history: History):

@@ -7,8 +7,10 @@ import asyncio
 import random
 import threading
 import time
+import uuid
 
 import upwell
+from chaos.clients.ordinary import die_once
 from chaos.clients.programs import Ledger, actor, digest, make, noise, seeded, summary, task
 from upwell.exceptions import RayError
 
@@ -16,12 +18,23 @@ from upwell.exceptions import RayError
 LINGER_S = 150
 
 
-@task
-def stream(name, size, length, is_seeded):
-    run = "seeded" if is_seeded else noise()
+def _items(name, size, length, marker, run):
     for index in range(length):
         time.sleep(0.02)
+        if marker and index == length // 2:
+            die_once(marker)
         yield make(name, digest(name, run, index), size, run=run)
+
+
+@task
+def stream(source, *plan):
+    yield from _items(*plan, "seeded" if source == "seeded" else f"{uuid.uuid4()} {time.time()} {random.random()}")
+
+
+@task
+def noisy_stream(_source, *plan):
+    """A function of its own, since a warning names only the function, and `stream` must earn none."""
+    yield from _items(*plan, noise())
 
 
 @task
@@ -60,10 +73,11 @@ def outcome(ref):
     return {"value": summary(value) if isinstance(value, dict) else value}
 
 
-def read_stream(name, size, length, is_seeded, backpressure):
-    """Each ref is read as it comes, and again at the end."""
+def read_stream(marker, name, size, length, source, backpressure):
+    """Each ref is read as it comes, and again at the end. With a marker, the task dies half way."""
     options = {"scheduling_strategy": "SPREAD", "_generator_backpressure_num_objects": backpressure}
-    read = [(ref, outcome(ref)) for ref in stream.options(**options).remote(name, size, length, is_seeded)]
+    send = (noisy_stream if source == "noise" else stream).options(**options).remote
+    read = [(ref, outcome(ref)) for ref in send(source, name, size, length, marker)]
     return {"first": [first for _, first in read], "again": [outcome(ref) for ref, _ in read]}
 
 

@@ -213,9 +213,32 @@ def run(kind, count, pause_s, marker):
     return {"told": upwell.get(calls), "kept": upwell.get(subject.all.remote())}
 
 
+@task
+def move_files(sink, inbox, done, marker):
+    told, paths = [], list(inbox.iterdir())
+    for path in paths:
+        moved = path.rename(done / path.name)
+        if len(told) == len(paths) // 2:
+            die_once(marker)
+        told.append(upwell.get(sink.add.remote(moved.read_text())))
+    return told
+
+
+def run_mover(count, marker):
+    """A move that is made twice raises. An item is kept only if its file was moved."""
+    inbox, done = (marker.with_name(f"{marker.name}-{name}") for name in ("inbox", "done"))
+    inbox.mkdir()
+    done.mkdir()
+    for name in map(str, range(count)):
+        (inbox / name).write_text(name)
+    sink = Sink.options(scheduling_strategy="SPREAD").remote()
+    told = upwell.get(move_files.options(scheduling_strategy="SPREAD").remote(sink, inbox, done, marker))
+    return {"told": told, "kept": [name for name in upwell.get(sink.all.remote()) if (done / name).exists()]}
+
+
 @actor
 class Fickle:
-    """It cannot be replayed, so it must come back from a checkpoint or else die."""
+    """It cannot be replayed, so it must come back from a checkpoint."""
 
     def __init__(self, run=None):
         self.draws = [run]
@@ -228,8 +251,8 @@ class Fickle:
         return self.draws
 
 
-def run_fickle(count):
-    fickle, told = Fickle.options(scheduling_strategy="SPREAD").remote(), []
+def run_fickle(count, checkpoint):
+    fickle, told = Fickle.options(scheduling_strategy="SPREAD", checkpoint=checkpoint).remote(), []
     try:
         told += upwell.get([fickle.draw.remote() for _ in range(count)])
         upwell.kill(fickle, no_restart=False)

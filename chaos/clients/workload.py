@@ -90,6 +90,7 @@ class Workload:
             self.viewed_actor: 0.5,
             self.swarm: 0.6,
             self.ordinary_program: 3,
+            self.moved_files: 0.5,
             self.unreplayable_programs: 0.5,
             self.imaged_program: 0.6,
         }
@@ -237,10 +238,11 @@ class Workload:
             "name": self.make.name(),
             "size": min(self.make.size(), 3 * LARGE_BYTES),
             "length": self.random.randint(5, 30),
-            "is_seeded": self.random.random() < 0.7,
+            "source": self.random.choice(["seeded", "recorded", "recorded", "noise"]),
             "backpressure": self.random.choice([-1, 1, 4]),
         }
-        self.recorder.do("stream", lambda: extras.read_stream(**plan), dict, **plan)
+        marker = self.random.choice([None, self._marker()])
+        self.recorder.do("stream", lambda: extras.read_stream(marker, **plan), dict, **plan)
 
     def cancellation(self) -> None:
         pause_s, force = self.random.uniform(0, 0.2), self.random.random() < 0.3
@@ -328,11 +330,17 @@ class Workload:
         act = functools.partial(imaged.run, kind, count, self._marker())
         self.recorder.do("ordinary", act, dict, program=kind, count=count)
 
+    def moved_files(self) -> None:
+        count = self.random.randint(*ORDINARY_ITEMS)
+        act = functools.partial(ordinary.run_mover, count, self._marker())
+        self.recorder.do("ordinary", act, dict, program="moved-files", count=count)
+
     def unreplayable_programs(self) -> None:
         do, name, count = self.recorder.do, self.make.name(), self.random.randint(*ORDINARY_ITEMS)
         send = functools.partial(ordinary.experiment.remote, name, self._marker())
         do("ordinary", lambda: upwell.get(send()), dict, program="experiment", count=1)
-        do("fickle", lambda: ordinary.run_fickle(count), dict, count=count)
+        checkpoint = self.random.choice(["auto", "every_call"])
+        do("fickle", lambda: ordinary.run_fickle(count, checkpoint), dict, count=count, checkpoint=checkpoint)
         do("trial", lambda: ordinary.run_trial(count), dict, count=count)
 
     def _marker(self) -> Path:

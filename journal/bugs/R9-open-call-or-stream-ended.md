@@ -17,4 +17,4 @@ last 4,096 items. The worker holds back what falls in a saved item's place witho
 It gives up if a value recurs, or at 256 MB. The tests are `stream_mixes_two_orders.py` and `test_a_stream_has_each_item_once_in_whatever_order_a_rerun_yields`.
 
 Still open: a stream whose *values* rest on something unrecorded begins with one run's and ends with another's, with a warning (`stream_mixes_two_runs.py`). The first run's later
-items died with it, so the only other choice is to end the stream, which `on_divergence="fail"` does. The chaos checker demands the warning.
+items died with it, so the only other choice is to end the stream, which `on_divergence="fail"` does. The chaos checker expects that one check to fail, and only for such a stream.
