@@ -850,6 +850,8 @@ def capture_image(
     earlier: Sequence[Buffer] = (),
     inherit_fds: Sequence[int] = (0, 1, 2),
     leave_fds: Sequence[int] = (),
+    locked_fds: Sequence[int] = (),
+    updated_files: Sequence[str] = (),
     leave_threads: Sequence[str] = (),
     leave_mappings: Sequence[str] = (),
     copy_ranges: Sequence[tuple[int, int]] = (),
@@ -859,8 +861,10 @@ def capture_image(
     There `inherit_fds` are the restoring process's, and `leave_fds` can only be closed. Threads whose names begin with
     any of `leave_threads` are gone. Mappings whose paths contain any of `leave_mappings` cannot be read, but for the
     `copy_ranges` (address and length), which must not change until the image is written. All else is as it was.
+    The caller takes the locks of `locked_fds` again, and answers for what the mappings of `updated_files` then show.
     """
 
+def birth_ns(fd: int) -> int | None: ...
 def image_index(image: Buffer) -> Written: ...
 def image_lacks(requirements: bytes) -> list[str]:
     """Names each thing that this machine would need in order to restore the image, and has not."""

@@ -41,8 +41,8 @@ impl Buffers {
 
 #[pyfunction]
 #[pyo3(signature = (
-    out_fd, *, earlier = vec![], inherit_fds = vec![0, 1, 2], leave_fds = vec![], leave_threads = vec![],
-    leave_mappings = vec![], copy_ranges = vec![],
+    out_fd, *, earlier = vec![], inherit_fds = vec![0, 1, 2], leave_fds = vec![], locked_fds = vec![],
+    updated_files = vec![], leave_threads = vec![], leave_mappings = vec![], copy_ranges = vec![],
 ))]
 #[expect(clippy::too_many_arguments, reason = "they are keywords")]
 pub fn capture_image<'py>(
@@ -51,6 +51,8 @@ pub fn capture_image<'py>(
     earlier: Vec<Bound<PyAny>>,
     inherit_fds: Vec<RawFd>,
     leave_fds: Vec<RawFd>,
+    locked_fds: Vec<RawFd>,
+    updated_files: Vec<PathBuf>,
     leave_threads: Vec<String>,
     leave_mappings: Vec<String>,
     copy_ranges: Vec<(usize, usize)>,
@@ -60,6 +62,8 @@ pub fn capture_image<'py>(
         earlier: earlier.slices(),
         inherit_descriptors: inherit_fds,
         leave_descriptors: leave_fds,
+        locked_descriptors: locked_fds,
+        updated_files,
         leave_threads,
         leave_mappings,
         copy_ranges: copy_ranges.into_iter().map(|(start, bytes)| start..start + bytes).collect(),
@@ -183,6 +187,13 @@ pub fn image_index(image: Bound<PyAny>) -> PyResult<Written> {
     Written::read(image.py(), Buffers::of(slice::from_ref(&image))?.slices()[0], 0.0)
 }
 
+/// When the file was made, if its file system says.
+#[pyfunction]
+pub fn birth_ns(fd: u32) -> Option<u128> {
+    let born = std::fs::metadata(format!("/proc/self/fd/{fd}")).ok()?.created().ok()?;
+    Some(born.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos())
+}
+
 /// It outlasts a restart of the machine, which is when an upgrade is likeliest to tell.
 fn folder_of_spares() -> Option<PathBuf> {
     let folder = private::scratch(Path::new("/var/tmp"), "libraries");
@@ -207,7 +218,9 @@ pub fn try_image(py: Python, images: Vec<Bound<PyAny>>) -> PyResult<f64> {
     let buffers = Buffers::of(&images)?;
     let images = buffers.slices();
     // SAFETY: images come from the cluster, as the code that a worker runs does.
-    py.detach(|| unsafe { upwell_snapshot::try_restore(&images) }).map(|cpu| cpu.as_secs_f64()).map_err(refused)
+    let trial = unsafe { upwell_snapshot::try_restore(&images) }.map_err(refused)?;
+    // Only now may other threads go on. One that had closed a locked file could not have opened it again.
+    py.detach(|| trial.wait()).map(|cpu| cpu.as_secs_f64()).map_err(refused)
 }
 
 #[pyfunction]

@@ -43,8 +43,8 @@ mod _native {
         host::{SessionLost, ShardQuarantinedError},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{
-            capture_image, image_index, image_lacks, keep_spare_libraries, replace_signal_handler, restore_image,
-            try_image,
+            birth_ns, capture_image, image_index, image_lacks, keep_spare_libraries, replace_signal_handler,
+            restore_image, try_image,
         },
         inputs::{
             ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks,

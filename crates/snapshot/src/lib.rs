@@ -27,4 +27,4 @@ mod threads;
 pub use capture::{Captured, Options, Resumed, Writer, Written, capture};
 pub use error::{Declined, Refused};
 pub use image::{ImageId, Index, Requirements, Spares};
-pub use restore::{restore, try_restore};
+pub use restore::{Trial, restore, try_restore};

@@ -199,6 +199,9 @@ class HostedActor:
         is_asked = self.settings.checkpoint in ("pickle", "every_call") or any(hasattr(self.cls, it) for it in _HINTS)
         return is_asked or self._is_held_to_pickles
 
+    def has_images_with_replies(self) -> bool:
+        return self.background is None and not self.settings.keeps_no_history and not self.uses_pickles()
+
     def turn_to_pickles(self, why_no_image: str) -> None:
         self._is_held_to_pickles, self._why_no_image = True, why_no_image
         if self.settings.checkpoint == "snapshot":
@@ -226,7 +229,7 @@ class HostedActor:
             return False
         if (size := self.inputs.state_bytes) > _COSTLY_BYTES and not self._has_named_cost:
             self._has_named_cost = True
-            self._warn(
+            self.warn(
                 "gpu-cost",
                 f"uses a GPU, so its {size >> 20} MB of state are saved with every reply. If its calls change nothing "
                 'on the GPU, or their last bits do not matter, give it checkpoint="pickle".',
@@ -294,7 +297,7 @@ class HostedActor:
     def warn_of_no_pickle(self, why_no_snapshot: str | None, topic: str = "checkpoint") -> None:
         if self._why_no_pickle or self.settings.checkpoint == "snapshot":
             error = self._why_no_pickle or RuntimeError('it has checkpoint="snapshot"')
-            self._warn(topic, checkpoints.explain(error, why_no_snapshot))
+            self.warn(topic, checkpoints.explain(error, why_no_snapshot))
 
     def _pickle(self, midway: Midway | None) -> Outgoing:
         if not hasattr(self.cls, "__upwell_restore__"):
@@ -327,10 +330,10 @@ class HostedActor:
         self.watch = self.checkpointer.watch(self._instance)
         if self.watch and self.overlap:
             if self.watch.written_maps:
-                self._warn("maps", checkpoints.explain_map(self.watch.written_maps[0]))
+                self.warn("maps", checkpoints.explain_map(self.watch.written_maps[0]))
             self.watch = None
 
-    def _warn(self, topic: str, trouble: str) -> None:
+    def warn(self, topic: str, trouble: str) -> None:
         name = self.cls.__name__
         self._loaded.attachment.session.warn_once(self.driver, f"{topic}:{name}", f"The actor {name} {trouble}")
 
@@ -344,9 +347,9 @@ class HostedActor:
         self.inputs.note_size(0 if self.uses_pickles() else _IMAGE_BYTES)
         self._watch_replies()
         for path in checkpoints.overwritten:
-            self._warn("maps", checkpoints.explain_overwritten_map(path))
+            self.warn("maps", checkpoints.explain_overwritten_map(path))
         for path in checkpoints.shortened:
-            self._warn("files", f"has been recovered where {path} lacks what it had written. Use a shared folder.")
+            self.warn("files", f"has been recovered where {path} lacks what it had written. Use a shared folder.")
 
 
 class _Settings:

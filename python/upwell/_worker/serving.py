@@ -222,7 +222,11 @@ class Worker:
                 is_due = actor.is_due_for_gpu(run)
             if actor.watch is not None and not is_due:
                 is_due = actor.watch.is_due()
+            locked = self.snapshots.locked_files
+            if locked.files and not is_due:
+                is_due = locked.has_changed() and actor.has_images_with_replies()
             if _is_worth_a_look():
+                is_due = is_due or (locked.has_others() and actor.has_images_with_replies())
                 checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
             if is_due and not run.finished:
                 checkpoint = actor.save_for_reply()
@@ -251,7 +255,8 @@ class Worker:
         gpus.keep_from_history(self._session)
         actor = self._become_actor(run, adopt(run.code_id), run.code())
         positional, keywords = unpack(args, needed)
-        actor.construct(*positional, **keywords)
+        with self.snapshots.locked_files.constructing(actor):
+            actor.construct(*positional, **keywords)
         self._output.owner = actor.settings.description or self._output.owner
 
     def _restore(self, order: Restore) -> None:

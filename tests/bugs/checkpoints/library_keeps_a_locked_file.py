@@ -1,32 +1,20 @@
-# Bug K12: open.
-"""An actor's library keeps a file open and locked, and writes to it in C, as DuckDB does. It can have no checkpoint, so
-its replay finds its own writes, and it is dead for good. It should come back with its three rows."""
-
-import ctypes
-import fcntl
+# Bug K12: fixed.
+"""An actor's library keeps a file open and locked, and writes to it and to a journal in C, as DuckDB does. Its replay
+found its own writes, and it was dead for good. It should come back with its rows and its lock, from between two calls
+and from the middle of one."""
 
 from harness import *
 from _tools import *
-
-
-@ray.remote
-class Table:
-    def __init__(self, path):
-        self.library = ctypes.CDLL(None)
-        self.file = self.library.open(os.fsencode(path), os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600)
-        self.library.flock(self.file, fcntl.LOCK_EX)
-
-    def insert(self):
-        self.library.write(self.file, b"x", 1)
-        return self.library.lseek(self.file, 0, os.SEEK_END)
+from _locked import Table, is_locked, survives_a_cut
 
 
 def main():
-    start()
-    table = Table.remote(f"{DIR}/table")
+    start(4)
+    table = ray.remote(Table).remote(path := f"{DIR}/table")
     get([table.insert.remote() for _ in range(3)])
     lose("Table")
-    return differs(answer(table.insert.remote()), 4)
+    after_rest = answer(table.insert.remote())
+    return differs([after_rest, survives_a_cut(table, path), is_locked(path)], [(4, 4), (5, 5), True])
 
 
 run(main)

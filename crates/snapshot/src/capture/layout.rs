@@ -34,6 +34,7 @@ enum Treatment {
     Left,
     Anonymous,
     File,
+    Updated,
     /// It has no file that could be mapped again.
     Copied,
     PrivatelyShared,
@@ -65,6 +66,7 @@ fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined
         (_, false) if !name.starts_with('/') || (name.starts_with("/dev/") && !name.starts_with("/dev/shm/")) => {
             decline("belongs to a device")
         }
+        (true, false) if options.updated_files.iter().any(|path| path == mapping.path()) => Ok(Treatment::Updated),
         (false, false) => Ok(Treatment::File),
         (false, true) => Ok(Treatment::Copied),
         (true, false) if !mapping.protection.contains(ProtFlags::WRITE) => Ok(Treatment::File),
@@ -115,6 +117,10 @@ pub fn plan(
                     return Err(Declined::Failed(format!("{} was replaced meanwhile", mapping.name())));
                 }
                 regions.push((Region { is_shared: mapping.is_shared, file, ..whole }, written));
+            }
+            Treatment::Updated => {
+                let file = Some((files.add_updated(mapping.path()), mapping.offset));
+                regions.push((Region { is_shared: true, file, ..whole }, Contents::Nothing));
             }
             Treatment::Left => {
                 let mut start = mapping.range.start;

@@ -7,6 +7,7 @@ mod writer;
 use std::fs::File;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
@@ -42,6 +43,10 @@ pub struct Options<'a> {
     pub inherit_descriptors: Vec<RawFd>,
     /// After a restore, these can only be closed.
     pub leave_descriptors: Vec<RawFd>,
+    /// These may hold locks, which the caller will take again. The writer shares them until it has ended.
+    pub locked_descriptors: Vec<RawFd>,
+    /// A shared mapping of one of these comes back as one of whatever then has its path.
+    pub updated_files: Vec<PathBuf>,
     /// Threads whose names begin so are not restored.
     pub leave_threads: Vec<String>,
     /// Mappings whose paths contain any of these come back as reserved addresses that cannot be read.

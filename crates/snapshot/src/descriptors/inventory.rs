@@ -82,7 +82,7 @@ impl Inventory {
             } else if options.leave_descriptors.contains(&entry.number) || own.contains(&entry.number) {
                 Kind::Left
             } else {
-                entry.classify(&entries[..place]).map_err(|why| entry.decline(why))?
+                entry.classify(&entries[..place], options).map_err(|why| entry.decline(why))?
             };
         }
         for entry in &mut entries {
@@ -198,7 +198,7 @@ impl Inventory {
 }
 
 impl Entry {
-    fn classify(&self, earlier: &[Entry]) -> Result<Kind, &'static str> {
+    fn classify(&self, earlier: &[Entry], options: &Options) -> Result<Kind, &'static str> {
         let is_stateless = STATELESS_DEVICES.iter().any(|device| self.path == Path::new(device));
         if is_stateless && self.flags.contains(OFlags::PATH) {
             return Ok(Kind::Left); // By an earlier restore.
@@ -212,11 +212,12 @@ impl Entry {
             return Ok(Kind::Duplicate(original.number));
         }
         let is_the_kernels = || fstatfs(borrow(self.number)).is_ok_and(|it| KERNEL_FILESYSTEMS.contains(&it.f_type));
+        let has_stray_lock = || !options.locked_descriptors.contains(&self.number) && self.info().contains("\nlock:");
         match FileType::from_raw_mode(self.status.st_mode) {
             FileType::CharacterDevice if is_stateless => Ok(Kind::Path),
             FileType::Directory if !self.is_at_its_path() => Err("has no path to be opened by"),
             FileType::RegularFile | FileType::Directory if is_the_kernels() => Err("describes this machine"),
-            FileType::RegularFile | FileType::Directory if self.info().contains("\nlock:") => Err("holds a lock"),
+            FileType::RegularFile | FileType::Directory if has_stray_lock() => Err("holds a lock"),
             FileType::RegularFile if self.flags.contains(OFlags::RDWR) => {
                 Err("is open for both reading and writing, so a restored process could read its own future")
             }

@@ -50,6 +50,8 @@ pub enum Purpose {
     Read,
     /// It is not read, as a log is not.
     Written,
+    /// The caller answers for what it holds.
+    Updated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,7 +98,7 @@ pub fn can_make_folder(path: &Path) -> bool {
 
 impl NeededFile {
     pub fn is_carried(&self) -> bool {
-        self.purpose != Purpose::Code && self.bytes <= MAX_CARRIED_BYTES
+        matches!(self.purpose, Purpose::Read | Purpose::Written) && self.bytes <= MAX_CARRIED_BYTES
     }
 
     pub fn is_output(&self) -> bool {
@@ -134,6 +136,12 @@ impl NeededFile {
     /// The file, its spare or its stand-in, or else what is lacking.
     pub fn open(&self, spares: Option<Spares>, boot: Digest) -> Result<OpenedFile, String> {
         let path = self.path.display();
+        if self.purpose == Purpose::Updated {
+            let file = File::options().read(true).write(true).open(&self.path);
+            return file
+                .map(|file| OpenedFile { file, stands_in_for: None })
+                .map_err(|it| format!("the file {path}: {it}"));
+        }
         let lack = match self.open_if_met(&self.path, boot) {
             Ok(Some(file)) if self.inode.is_some() => return Ok(OpenedFile { file, stands_in_for: None }),
             Ok(_) => format!("the file {path} as it was ({} bytes): the one here differs", self.bytes),
@@ -201,11 +209,19 @@ impl<'a> FileCatalog<'a> {
     }
 
     pub fn add_mapped(&mut self, path: &Path) -> io::Result<FileId> {
-        let is_mapped = |(it, _): &(NeededFile, _)| it.path == path && it.purpose != Purpose::Written;
+        let is_mapped =
+            |(it, _): &(NeededFile, _)| it.path == path && matches!(it.purpose, Purpose::Code | Purpose::Read);
         if let Some(place) = self.files.iter().position(is_mapped) {
             return Ok(FileId(place));
         }
         open(path).and_then(|file| self.add(path, file, None)).map_err(|error| named(path, error))
+    }
+
+    pub fn add_updated(&mut self, path: &Path) -> FileId {
+        let (path, purpose, digest) = (path.into(), Purpose::Updated, Digest::default());
+        let needed = NeededFile { path, bytes: 0, mode: 0, purpose, inode: None, born: None, digest, stamp: None };
+        self.files.push((needed, None));
+        FileId(self.files.len() - 1)
     }
 
     /// By this process's copy of the descriptor. `written` is how long the file was at the pause, if it is only written.

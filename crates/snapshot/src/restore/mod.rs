@@ -7,7 +7,7 @@ mod vdso;
 
 use std::convert::Infallible;
 use std::fs::File;
-use std::io::{Read, Seek, Write};
+use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
@@ -40,18 +40,26 @@ pub unsafe fn restore(
     unsafe { replace_process(images, spares, note, pass, false) }
 }
 
-/// Restores the images in a fork, which ends just before any of its own code would run. Gives the processor time that
-/// this took.
+/// Restores the images in a fork, which ends just before any of its own code would run. By the time that this returns,
+/// the fork has closed its copies of this process's descriptors, which would keep their locks and pipes alive.
 ///
 /// # Safety
 /// The images must be trusted as a program is.
-pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Duration, Refused> {
+pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Trial, Refused> {
+    let (mut all_closed, closing) = io::pipe()?;
     let (parent, mut report) = (rustix::process::getpid(), File::from(memfd_create(c"trial", MemfdFlags::CLOEXEC)?));
     Rseq::find();
     // Libraries' fork handlers are side effects too: OpenBLAS's ends its pool, even while another thread is using it.
     // SAFETY: the only locks that the child takes are the allocators', under an alarm, and it exits below.
     let Some(child) = (unsafe { sys::fork_unseen() })? else {
         sys::die_with(parent);
+        _ = sys::for_each_number(c"/proc/self/fd", |number, own| {
+            if number > libc::STDERR_FILENO && ![own, report.as_raw_fd(), closing.as_raw_fd()].contains(&number) {
+                // SAFETY: their owners never run here.
+                unsafe { sys::close(number) }
+            }
+        });
+        drop(closing);
         process::probe_allocators();
         let pass = [report.as_raw_fd()];
         // SAFETY: the caller's promise.
@@ -61,13 +69,28 @@ pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Duration, Refused> {
         }
         sys::exit(1)
     };
-    let ((status, cpu), mut said) = (sys::reap(child)?, Vec::new());
-    report.rewind()?;
-    report.read_to_end(&mut said)?;
-    match postcard::from_bytes::<Option<Refused>>(&said) {
-        Ok(None) => Ok(cpu),
-        Ok(Some(refused)) => Err(refused),
-        Err(_) => Err(Refused::Failed(format!("a trial ended with {}", sys::describe_end(status)))),
+    drop(closing);
+    _ = all_closed.read_to_end(&mut Vec::new());
+    Ok(Trial { child, report })
+}
+
+#[must_use]
+pub struct Trial {
+    child: libc::pid_t,
+    report: File,
+}
+
+impl Trial {
+    /// Gives the processor time that it took.
+    pub fn wait(mut self) -> Result<Duration, Refused> {
+        let ((status, cpu), mut said) = (sys::reap(self.child)?, Vec::new());
+        self.report.rewind()?;
+        self.report.read_to_end(&mut said)?;
+        match postcard::from_bytes::<Option<Refused>>(&said) {
+            Ok(None) => Ok(cpu),
+            Ok(Some(refused)) => Err(refused),
+            Err(_) => Err(Refused::Failed(format!("a trial ended with {}", sys::describe_end(status)))),
+        }
     }
 }
 

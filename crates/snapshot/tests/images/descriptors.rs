@@ -162,3 +162,17 @@ fn what_cannot_be_opened_again_is_declined_by_name() {
         declines(&database, "holds a lock");
     });
 }
+
+#[test]
+fn a_trial_does_not_keep_a_lock_that_the_process_gives_up() {
+    alone(|folder| {
+        let image = std::fs::read(image(folder, || ())).unwrap();
+        let lock = || File::create(folder.join("database")).ok().filter(|file| file.try_lock().is_ok());
+        let held = lock().unwrap();
+        // SAFETY: the test made it.
+        let trial = unsafe { upwell_snapshot::try_restore(&[&image]) }.unwrap();
+        drop(held);
+        assert!(lock().is_some());
+        trial.wait().unwrap();
+    });
+}

@@ -1,4 +1,4 @@
-"""Files that are open for both reading and writing. An image holds only those that this module answers for.
+"""Files that are open for both reading and writing. An image holds those that this module answers for.
 
 A restored process would find its own later writes in such a file. That does no harm if what it reads there is recorded,
 as it is through a `Handle`. And a file that has no path ends with its process, so it can travel in memory.
@@ -16,9 +16,9 @@ from typing import NamedTuple
 
 from upwell import _script_files
 from upwell._worker.inputs import handles
+from upwell._worker.snapshots import locked_files
+from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, is_database
 
-_MAX_CARRIED_BYTES = 64 << 20
-_SQLITE = b"SQLite format 3\0"
 _IN_MEMORY = "/memfd:"
 
 
@@ -34,7 +34,9 @@ class _File(NamedTuple):
 def unheld() -> str | None:
     """The path of one that no image can hold, such as a writable map's. A transaction's files are soon free."""
     named = (it for it in _sort()[1] if it.status.st_nlink and not it.path.endswith("-journal"))
-    return next((it.path for it in named if not _is_database(it)), None)
+    paths = [it.path for it in named if not is_database(it.descriptor)]
+    locked = {it.path for it in locked_files.holdable(is_at_reply=True)} if paths else ()
+    return next((path for path in paths if path not in locked), None)
 
 
 def _sort() -> tuple[list[_File], list[_File]]:
@@ -60,20 +62,13 @@ def _can_be_held(file: _File, openings: int) -> bool:
                 return False
     except FileNotFoundError:  # Another thread has closed it.
         return False
-    if file.status.st_nlink and _is_database(file):
+    if file.status.st_nlink and is_database(file.descriptor):
         return True
     is_recorded = handles.find(file.descriptor) is not None
     if file.status.st_nlink or openings > 1:
         return is_recorded and openings == 1
-    is_small = file.status.st_size <= _MAX_CARRIED_BYTES or not file.status.st_blocks
+    is_small = file.status.st_size <= MAX_CARRIED_BYTES or not file.status.st_blocks
     return is_small and (is_recorded or not file.path.startswith(_IN_MEMORY))  # That may be another process's too.
-
-
-def _is_database(file: _File) -> bool:
-    """Its statements are recorded, and SQLite begins each transaction by looking for what has changed."""
-    with contextlib.suppress(OSError):  # Another thread may have closed it.
-        return os.pread(file.descriptor, len(_SQLITE), 0) == _SQLITE
-    return False
 
 
 class OpenFiles:

@@ -11,6 +11,7 @@ import fcntl
 import math
 import os
 import re
+import select
 import sys
 import time
 from typing import TYPE_CHECKING, Any
@@ -23,6 +24,7 @@ from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, signals
+from upwell._worker.snapshots.locked_files import LockedFiles
 from upwell._worker.snapshots.machines import Needs
 from upwell._worker.snapshots.open_files import OpenFiles
 from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
@@ -67,7 +69,8 @@ class Snapshotter:
         """How many IDs the process had made when its history was last cut."""
         self._streams = _standard_streams()
         self._open_files = OpenFiles()
-        process.snapshot_hooks.append(self._open_files)
+        self.locked_files = LockedFiles()
+        process.snapshot_hooks += self._open_files, self.locked_files
         if self._is_wanted:
             self.capturer.on_long_step(self._consider_step)
 
@@ -112,6 +115,10 @@ class Snapshotter:
         if order.is_tied:
             return self._take_or_turn_to_pickles()
         is_last_chance = order.is_leaving and not self._is_busy()
+        has_other_files = not self._pace.failures and self.locked_files.has_others(is_thorough=True)
+        is_last_chance |= (
+            has_other_files and not self._is_busy()
+        )  # A replay from before them would meet its own writes.
         if is_last_chance or self._is_due(first_after_s, has_history=True, is_pressing=order.is_pressing):
             return self._has_lull() and self._take(None)
         # It may be long until one is worth its cost, but if it has no pickle either its owner should hear so now.
@@ -241,9 +248,11 @@ class Snapshotter:
             del outcome  # That ends the writer.
             return False
         else:
+            if self.locked_files.files:
+                _await_image(outcome[0])
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=bool(actor and actor.is_replying))
             resources = process.actor.resources if process.actor else run.resources if run else {}
-            needs = Needs(resources, made.by_this_job() + self._open_files.paths)
+            needs = Needs(resources, made.by_this_job() + self._open_files.paths + self.locked_files.needed_in_place())
             work = self._writing, *outcome, _header(subject), needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
         self._pace.restart()
@@ -271,6 +280,8 @@ class Snapshotter:
                     earlier=[base.contents] if base else [],
                     inherit_fds=[it for it in streams if it in left or streams[it] == self._streams.get(it)],
                     leave_fds=[it for it in (*left, *holdings.descriptors, *_gauges()) if it not in streams],
+                    locked_fds=[it.descriptor for it in self.locked_files.files],
+                    updated_files=self.locked_files.reopened(),
                     leave_mappings=_STORE_MAPPINGS,
                     copy_ranges=holdings.ranges,
                 )
@@ -279,6 +290,7 @@ class Snapshotter:
                     self.capturer.carry_on()
             if isinstance(outcome, _native.Resumed):
                 return outcome
+            self.locked_files.check_unchanged()
             stack.pop_all()
             return outcome, file, holdings
 
@@ -328,6 +340,13 @@ class Snapshotter:
             f"recovery would take as long as that did: `upwell list actors` shows both for an actor. {cure}"
         )
         self._session.warn_once(run.driver, f"snapshot:{subject}", warning)
+
+
+def _await_image(writer: ImageWriter) -> None:
+    """Its writer shares the locks, and would keep them after this process had closed their files."""
+    poll = select.poll()
+    poll.register(writer, select.POLLIN)
+    poll.poll()
 
 
 def _subject(run: Run | None) -> str:
