@@ -334,6 +334,30 @@ def test_a_replay_that_cannot_follow_its_turns_names_the_method(testbed, on_dive
     assert "nap ended sooner than before" in until(testbed.warnings)[0]
 
 
+def test_each_call_is_replayed_on_the_thread_that_it_had(testbed):
+    @remote(max_concurrency=3)
+    class Sampler(Replayed):
+        def __init__(self):
+            self.local, self.drawn = threading.local(), []
+            self.never_rest()
+
+        def draw(self):
+            generator = vars(self.local).setdefault("generator", np.random.default_rng())
+            time.sleep(0.003)
+            self.drawn.append(number := (generator.random(), threading.current_thread().name))
+            return number
+
+        def read(self):
+            return self.drawn
+
+    sampler = Sampler.remote()
+    draws = [sampler.draw.remote() for _ in range(200)]
+    get(draws[40])
+    testbed.kill_node_of("Sampler")
+    assert sorted(get(draws, timeout=50)) == sorted(get(sampler.read.remote()))
+    assert not testbed.warnings()
+
+
 def test_a_replay_that_has_differed_does_not_wait_long_for_a_thread_that_it_no_longer_feeds(testbed):
     @remote(on_divergence="warn")
     class Logger(Replayed):

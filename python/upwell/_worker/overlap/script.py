@@ -33,6 +33,8 @@ _RESTART = 8
 
 Point = tuple[int, int]
 """How often a strand's own code has asked to synchronise, and how far into the latest request the strand is."""
+Lane = tuple[str, int]
+"""A concurrency group, and one of its threads. It is the detail of a call's first turn."""
 
 
 class Entry(NamedTuple):
@@ -66,6 +68,9 @@ class Script:
         """Those of earlier runs that are still to be repeated."""
         self.parts: dict[bytes, Part] = collections.defaultdict(Part)
         self.mail: set[Any] = set()
+        self._lanes: dict[bytes, Lane] = {}
+        self.owed: collections.Counter[Lane] = collections.Counter()
+        """How many calls have yet to come for each."""
         self.is_abandoned = False
         self.has_gaps = False
         """Calls that took turns have failed since, and are left out."""
@@ -98,8 +103,16 @@ class Script:
             elif entry.kind == INPUTS:
                 self.parts[entry.strand].tapes.setdefault(entry.point, bytearray()).extend(entry.detail)
             elif entry.kind in (TURN, PREEMPTION, RETURN):
+                if entry.kind == TURN and entry.point == (0, 0) and entry.detail:
+                    self._lanes[entry.strand] = entry.detail
+                    self.owed[entry.detail] += 1
                 self.parts[entry.strand].turns.append(entry)
                 self.turns.extend([entry] if entry.kind != PREEMPTION else [])
+
+    def take_lane(self, step: bytes) -> Lane | None:
+        if lane := self._lanes.pop(step, None):
+            self.owed[lane] = max(self.owed[lane] - 1, 0)  # It may have been abandoned just now.
+        return lane
 
     def abandon(self, parts: list[Part]) -> None:
         """What is left is not repeated, by this replay or a later one. `parts` are those that strands have taken."""
@@ -107,6 +120,8 @@ class Script:
             self.record(_RESTART, b"", (0, 0), min(places))
         self.is_abandoned = True
         self.parts.clear()
+        self._lanes.clear()
+        self.owed.clear()
         for left in self.turns, *(each for part in parts for each in (part.turns, part.readings)):
             left.clear()
 

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 from upwell._native import Recorder, Tape
 from upwell._worker.overlap.positions import Trap
-from upwell._worker.overlap.script import INPUTS, PREEMPTION, READING, RETURN, TURN, Entry, Part, Point
+from upwell._worker.overlap.script import INPUTS, PREEMPTION, READING, RETURN, TURN, Entry, Lane, Part, Point
 from upwell._worker.overlap.spawning import here
 from upwell._worker.patience import WakingClock
 
@@ -82,12 +82,12 @@ class Strand:
         lock_for_real(self._gate)
         turns.strands[name] = self
 
-    def begin(self) -> None:
+    def begin(self, lane: Lane | None = None) -> None:
         """Makes this the calling thread's strand, and waits for its first turn."""
         self.ident, self.trap = threading.get_ident(), Trap(self._catch_up)
         here.strand, self.native_id = self, threading.get_native_id()
         self.is_pinned = True
-        self.turns.take(self, TURN)
+        self.turns.take(self, TURN, lane)
         self.go_on()
 
     def begin_in_background(self) -> None:

@@ -20,7 +20,7 @@ from upwell._worker.overlap import blocking
 from upwell._worker.overlap.activity import Activity
 from upwell._worker.overlap.origins import Origin, origins, users_frames
 from upwell._worker.overlap.positions import position_of
-from upwell._worker.overlap.script import PREEMPTION, Script
+from upwell._worker.overlap.script import PREEMPTION, Lane, Script
 from upwell._worker.overlap.spawning import here
 from upwell._worker.overlap.strands import PATIENCE_S, Strand, lock_for_real, unlock_for_real
 from upwell._worker.patience import WakingClock
@@ -99,11 +99,11 @@ class Turns:
         blocking.intercept(self)
         self.monitor = _thread.start_new_thread(self._monitor, ())
 
-    def begin_step(self, run: Run, *, is_pooled: bool = False) -> None:
+    def begin_step(self, run: Run, lane: Lane | None = None) -> None:
         """Makes the calling thread the strand of this step, and waits for its first turn."""
-        strand = Strand(self, run.id, "__init__" if run.kind == "constructor" else run.label, is_pooled=is_pooled)
+        strand = Strand(self, run.id, "__init__" if run.kind == "constructor" else run.label, is_pooled=bool(lane))
         strand.is_finished = run.finished and not self.script.is_abandoned
-        strand.begin()
+        strand.begin(lane)
         if strand.label in self.private_methods:
             self._set_free(strand)
 
