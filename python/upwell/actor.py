@@ -18,7 +18,7 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
-from upwell import _environments, _extras, _names, _options, _placement
+from upwell import _environments, _extras, _identities, _names, _options, _placement
 from upwell._as_ray import has_own_recovery, is_library_calling
 from upwell._code import Code
 from upwell._ids import ActorID
@@ -93,6 +93,7 @@ class ActorClass(Remote, Generic[_Instance]):
         listing = pickle.dumps((interface, deterministic, is_detached))
         if _actor_launch_hook:
             _placement.tell_launch_hook(_actor_launch_hook, self._code.target, placed)
+        on_divergence = options.get("on_divergence", attachment.program.on_divergence)
         recipe = process.engine.Recipe.actor(
             self.__name__,
             self._code.ref(placed.attachment),
@@ -101,7 +102,7 @@ class ActorClass(Remote, Generic[_Instance]):
             placed.wishes,
             _environments.tenant_of(placed.attachment.program),
             _extras.crashes_in_a_row(options),
-            options.get("on_divergence", attachment.program.on_divergence),
+            on_divergence or ("warn" if _identities.asks_for_any(self._code.target) else None),
             deterministic,
             (_names.key(_names.ACTOR, name, options.get("namespace")), listing) if name else None,
             is_detached,

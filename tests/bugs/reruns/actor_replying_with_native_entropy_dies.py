@@ -2,7 +2,7 @@
 """An actor hands out tokens that a C library drew. After a node kill it is dead for good. It should come back with the
 20 tokens that it had handed out."""
 
-import ssl
+import _ssl
 
 from _tools import *
 
@@ -13,7 +13,7 @@ class Sessions:
         self.tokens = []
 
     def open(self):
-        self.tokens.append(ssl.RAND_bytes(8))
+        self.tokens.append(_ssl.RAND_bytes(8))
         return self.tokens[-1]
 
     def count(self, tokens):

@@ -2,7 +2,7 @@
 """A task gives each of 60 children a token that a C library drew, and a ref to a list of actors. Nothing shows that the
 children call one, so after a node kill the early ones run anew, and the actor has their rows twice."""
 
-import ssl
+import _ssl
 
 from _tools import *
 
@@ -28,7 +28,7 @@ def write(sinks, row, token):
 def load(sink):
     sinks = ray.put([sink])
     for row in range(60):
-        ray.get(write.remote(sinks, row, ssl.RAND_bytes(16)))
+        ray.get(write.remote(sinks, row, _ssl.RAND_bytes(16)))
         time.sleep(0.04)
 
 

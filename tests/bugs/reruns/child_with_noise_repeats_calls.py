@@ -2,7 +2,7 @@
 """A task gives each of 60 children a token that a C library drew, and each child adds a row to an actor. After a node
 kill the early children run anew, and the actor has their rows twice."""
 
-import ssl
+import _ssl
 
 from _tools import *
 
@@ -27,7 +27,7 @@ def write(sink, row, token):
 @ray.remote
 def load(sink):
     for row in range(60):
-        ray.get(write.remote(sink, row, ssl.RAND_bytes(16)))
+        ray.get(write.remote(sink, row, _ssl.RAND_bytes(16)))
         time.sleep(0.04)
 
 

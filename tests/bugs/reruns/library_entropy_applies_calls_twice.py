@@ -4,7 +4,7 @@ the early steps twice. It should have each step once, with either attempt's samp
 
 from _tools import *
 
-import ssl
+import _ssl
 
 
 @ray.remote
@@ -23,7 +23,7 @@ class Metrics:
 def train(metrics):
     for step in range(60):
         time.sleep(0.04)
-        ray.get(metrics.log.remote(step, np.frombuffer(ssl.RAND_bytes(1 << 20), "uint8")))
+        ray.get(metrics.log.remote(step, np.frombuffer(_ssl.RAND_bytes(1 << 20), "uint8")))
     return "done"
 
 

@@ -4,7 +4,7 @@ the child that had the first, with no warning. The two should agree, on either a
 
 from _tools import *
 
-import ssl
+import _ssl
 
 
 @ray.remote
@@ -14,7 +14,7 @@ def tag_output():
 
 @ray.remote
 def launch():
-    session = ssl.RAND_bytes(4).hex()
+    session = _ssl.RAND_bytes(4).hex()
     tag = ray.get(tag_output.options(runtime_env={"env_vars": {"SESSION": session}}).remote())
     time.sleep(4)
     return tag, session

@@ -2,7 +2,7 @@
 """A task sends an actor 60 short codes that a C library drew. A re-run takes a short string, or a small integer, for
 the name of another row, so after a node kill the actor has about 90."""
 
-import ssl
+import _ssl
 
 from _tools import *
 
@@ -22,7 +22,7 @@ class Sink:
 @ray.remote
 def issue(sink):
     for _ in range(60):
-        ray.get(sink.add.remote(ssl.RAND_bytes(4).hex()))
+        ray.get(sink.add.remote(_ssl.RAND_bytes(4).hex()))
         time.sleep(0.04)
 
 

@@ -2,14 +2,14 @@
 """A generator task marks each of its items with one token, which a C library drew. After a node kill its reader has the
 first run's token on half of them, and the second's on the rest. It should have all 60, with one token."""
 
-import ssl
+import _ssl
 
 from _tools import *
 
 
 @ray.remote
 def deal():
-    token = ssl.RAND_bytes(8)
+    token = _ssl.RAND_bytes(8)
     for number in range(60):
         time.sleep(0.05)
         yield number, token

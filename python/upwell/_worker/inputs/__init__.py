@@ -14,6 +14,7 @@ from upwell._worker.inputs import (
     databases,
     entropy,
     files,
+    gauges,
     hashes,
     http_clients,
     locations,
@@ -30,7 +31,7 @@ from upwell._worker.inputs import (
 def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
     outside = files, native_files, databases, commands, pools, responses, http_clients, sockets, unlogged
-    for source in clocks, entropy, branches, completions, queues, *outside, locations:
+    for source in clocks, entropy, gauges, branches, completions, queues, *outside, locations:
         source.install()
     numpy_clock.install()
     hashes.install()

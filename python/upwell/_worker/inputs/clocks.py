@@ -26,7 +26,7 @@ _CLOCKS = {
 }
 _FORMATTERS = {"localtime": 0, "gmtime": 0, "ctime": 0, "asctime": 0, "strftime": 1}
 """Which argument of each is a time, and stands for the present if it is left out."""
-_STAMPERS = "uuid timeit sched gzip tarfile zipfile zipfile/__init__ email/utils"
+_STAMPERS = "uuid timeit sched gzip tarfile zipfile zipfile/__init__ email/utils logging/__init__"
 _FOR_THEIR_CALLERS = tuple(f"/{name}.py" for name in _STAMPERS.split())
 """The parts of the standard library that put the time in what they return."""
 _NS_PER_S = 1_000_000_000
@@ -52,7 +52,7 @@ def install() -> None:
 
 
 def _classify(name: str, frame: FrameType) -> int | None:
-    """The standard library reads clocks for its timeouts and its logs, and those must go by the present."""
+    """The standard library reads clocks for its timeouts, and those must go by the present."""
     is_for_its_caller = frame.f_code.co_filename.endswith(_FOR_THEIR_CALLERS)
     if sites.is_by(frame, Author.ENGINE) or (sites.is_by(frame, Author.STANDARD_LIBRARY) and not is_for_its_caller):
         return None

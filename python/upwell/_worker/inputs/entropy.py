@@ -22,6 +22,7 @@ def install() -> None:
         _record(name)
     random._urandom = os.urandom  # type: ignore[attr-defined]
     _record_seeding()
+    when_imported("ssl", _record_openssl)
     when_imported("uuid", _without_libuuid)
 
 
@@ -52,6 +53,13 @@ def _record_seeding() -> None:
         real(self, a, version)
 
     sites.replace(random.Random, "seed", seed)
+
+
+def _record_openssl(ssl: Any) -> None:
+    def read(size: int, /, real: Any = ssl.RAND_bytes) -> Any:
+        return draw(sites.at(frame, "RAND_bytes", size), size) if (frame := sites.caller()) else real(size)
+
+    sites.replace(ssl, "RAND_bytes", read)
 
 
 def _without_libuuid(uuid: Any) -> None:

@@ -1,0 +1,14 @@
+# R20: an actor that reported on its own process died at its first recovery
+
+**How it showed.** A method returned its peak memory, a line of its log with the time in it, its thread's ID, a free port, `id(self)` or `was_current_actor_reconstructed`.
+The replay's reply was different, so the actor was ended for good.
+
+**Cause.** None of these was recorded.
+
+**Fix.** What is only a reading is recorded: `getrusage`, `os.times`, free disk and their kin (`_worker/inputs/gauges.py`), the time of a log's record, and `ssl.RAND_bytes`.
+What names something cannot be, since code goes on to use it, and an old port or address would lead nowhere. A class whose code asks for one now has `on_divergence="warn"` by default (`_identities.py`).
+
+**Test.** `tests/bugs/reruns/actor_reports_on_its_process.py`. The programs that need entropy which is not recorded now draw it from `_ssl`.
+
+**Cost.** Such an actor also goes on, with a warning, if it differs for another reason. A replay's log lines have their first times. The names are looked for in the class and in the functions
+of its module that it uses, so one that asks by way of a library, or returns an object's default `repr`, is still a case of [R8](R8-actor-dies-of-its-replay.md).

@@ -1,0 +1,52 @@
+"""Tells the classes whose code asks which process it is in: by an address, a thread's ID, a child's PID or a free port.
+
+A replay is told the truth about those, since it may go on to use them. So its replies may differ though its state is
+right, and by default such an actor goes on with a warning.
+"""
+
+from __future__ import annotations
+
+import dis
+import functools
+import inspect
+from collections.abc import Iterator
+from types import CodeType, FunctionType
+
+_NAMES = frozenset(
+    {"get_ident", "get_native_id", "ident", "native_id", "current_process", "getpgrp"}
+    | {"getsockname", "server_address", "server_port", "was_current_actor_reconstructed"}
+)
+_CHILDREN = frozenset({"Popen", "Process"})
+
+
+def asks_for_any(cls: type) -> bool:
+    codes = _code_of(cls)
+    names = {name for code in codes for name in code.co_names}
+    return bool(names & _NAMES or ("pid" in names and names & _CHILDREN) or any(map(_takes_an_address, codes)))
+
+
+@functools.lru_cache(4096)
+def _takes_an_address(code: CodeType) -> bool:
+    uses = dis.get_instructions(code) if "id" in code.co_names else ()
+    return any((each.opname, each.argval) == ("LOAD_GLOBAL", "id") for each in uses)
+
+
+def _code_of(cls: type) -> set[CodeType]:
+    """Of its methods, and of the functions of their own modules that they name."""
+    members = [member for base in cls.__mro__ for member in vars(base).values()]
+    functions = [it.fget if isinstance(it, property) else getattr(it, "__func__", it) for it in members]
+    functions = [inspect.unwrap(it) for it in functions if type(it) is FunctionType]
+    codes: set[CodeType] = set()
+    while functions:
+        if type(function := functions.pop()) is FunctionType and function.__code__ not in codes:
+            codes.update(own := list(_with_inner(function.__code__)))
+            named = (function.__globals__.get(name) for code in own for name in code.co_names)
+            functions += [it for it in named if type(it) is FunctionType and it.__globals__ is function.__globals__]
+    return codes
+
+
+def _with_inner(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if type(constant) is CodeType:
+            yield from _with_inner(constant)
