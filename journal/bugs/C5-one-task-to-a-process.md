@@ -41,9 +41,11 @@ The kernel resets a socket that is closed with something unread, so the node now
 once in `fib(19)`. They now stay queued while 16 jobs lack a worker, and that run took 251 processes (*measured* once).
 `a_task_that_needs_no_cpu_waits_while_many_jobs_lack_a_worker` shows it.
 
-Still open: only blocked tasks are bounded, and one that is waiting for a submission to be saved is not blocked. On three nodes, `fib(19)` with
-`num_cpus=0` passed 1,800 processes and was stopped, where `fib(20)` with one CPU each took 648. It has no program in `tests/bugs`, since that
-would exhaust the machine.
+That was not enough, since a task that waits for a submission to be saved is not blocked: on three nodes `fib(19)` passed 1,800 processes. So such tasks, from the third level down,
+start a few at a time (`scheduler/src/local/pace.rs`), and a tree is run deepest first. A node now has about 200 processes for `fib(19)` and `fib(22)` alike, as it has
+with one CPU each (*measured* once). Pacing them only once many were blocked failed, since hundreds start within one slow save. Long ones start at 20 a second for each core, and 40 more.
+The test is `nested_tasks_that_need_no_cpu_start_a_few_at_a_time`.
+
 `Reply::OfferDormancy` and `Op::AcceptDormancy` are new.
 
 **Still open.** Tasks that cannot be made dormant, which [the specification](../../docs/specification.md) lists, still take a process each, so some thousands of them

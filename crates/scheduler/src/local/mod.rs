@@ -4,18 +4,20 @@ mod blocked;
 mod flow;
 mod helpers;
 mod overflow;
+mod pace;
 mod queue;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want};
+use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want, earliest};
 
 use self::blocked::Blocked;
 pub use self::blocked::Spell;
 use self::helpers::Helpers;
 use self::overflow::OverflowMeter;
+use self::pace::Pace;
 use self::queue::{Arrival, End, Queue};
 use crate::RunTime;
 use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME};
@@ -55,6 +57,7 @@ pub struct Local {
     gpus: Gpus,
     queues: BTreeMap<(Shape, Mobility), Queue>,
     blocked: Blocked,
+    pace: Pace,
     unstaffed: usize,
     next_starved_turn: Time,
     costs: Costs,
@@ -64,13 +67,30 @@ pub struct Local {
     last_run_time: RunTime,
 }
 
+fn is_coreless(shape: &Shape) -> bool {
+    shape.class == Class::Task && shape.resources.cpu == 0 && shape.terms.seat.is_none()
+}
+
 impl Local {
     pub fn new(total: Resources) -> Self {
         let gpus = Gpus::new(total.gpus());
-        let blocked = Blocked::new((total.cpu / UNIT).max(0) as u32);
+        let cores = (total.cpu / UNIT).max(0) as u32;
+        let (blocked, pace) = (Blocked::new(cores), Pace::new(cores));
         let load = Load { free: total.clone(), capacity: total, ..Load::default() };
         let (queues, next_starved_turn, costs, overflow, helpers, last_run_time) = Default::default();
-        Local { load, gpus, queues, blocked, unstaffed: 0, next_starved_turn, costs, overflow, helpers, last_run_time }
+        Local {
+            load,
+            gpus,
+            queues,
+            blocked,
+            pace,
+            unstaffed: 0,
+            next_starved_turn,
+            costs,
+            overflow,
+            helpers,
+            last_run_time,
+        }
     }
 
     pub fn load(&self) -> &Load {
@@ -171,12 +191,10 @@ impl Local {
     }
 
     fn start_from(&mut self, now: Time, least_depth: u16) -> Option<(TaskId, Shape)> {
+        self.pace.poll(now);
+        let are_enough_starting = self.unstaffed >= MAX_UNSTAFFED || self.pace.is_full();
         let fits = |(shape, mobility): &(Shape, Mobility)| match shape.class {
-            Class::Task
-                if shape.resources.cpu == 0 && self.unstaffed >= MAX_UNSTAFFED && shape.terms.seat.is_none() =>
-            {
-                false
-            }
+            Class::Task if are_enough_starting && is_coreless(shape) => false,
             Class::Task if *mobility == Mobility::Guest => shape.resources.cpu <= self.load.free.cpu + GUEST_CPU,
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
             Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
@@ -217,6 +235,9 @@ impl Local {
         } else if key.0.class == Class::Task {
             self.blocked.note_started(self.queues[&key].depth_at(end));
         }
+        if is_coreless(&key.0) {
+            self.pace.note_started(now, self.queues[&key].depth_at(end));
+        }
         self.queues.get_mut(&key)?.served_at = now;
         let job = self.pop(&key, end)?;
         self.overflow.note_started();
@@ -255,6 +276,9 @@ impl Local {
     }
 
     pub fn stop(&mut self, job: TaskId, taken: &Shape) {
+        if is_coreless(taken) {
+            self.pace.note_stopped();
+        }
         self.gpus.give_back(job);
         self.load.free.add(&taken.resources);
         self.load.note_change(&taken.resources);
@@ -298,11 +322,14 @@ impl Local {
 
     /// When a task that is held back, because so many are blocked, may start after all.
     pub fn deadline(&self) -> Option<Time> {
-        self.blocked.deadline()
+        earliest([self.blocked.deadline(), self.pace.deadline()])
     }
 
     /// A blocked task lends out its CPU.
     pub fn block(&mut self, taken: &Shape, depth: u16) -> Spell {
+        if is_coreless(taken) {
+            self.pace.note_stopped();
+        }
         self.lend(taken, 1);
         self.blocked.add(depth)
     }

@@ -252,6 +252,21 @@ fn a_crowd_of_blocked_tasks_holds_back_its_like_but_not_its_children() {
 }
 
 #[test]
+fn nested_tasks_that_need_no_cpu_start_a_few_at_a_time() {
+    let mut local = Local::new(Resources::cpus(1));
+    let shape = Shape { resources: Resources::default(), ..one_cpu(Class::Task) };
+    let count_starts = |local: &mut Local, now| std::iter::from_fn(|| local.start(now)).count();
+    (0..100).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    assert_eq!(count_starts(&mut local, Time(0)), 100);
+    (100..200).for_each(|it| local.push(Time(0), job(it), shape.clone(), 2, Mobility::Pinned, LEAST_MOVE_TIME));
+    assert_eq!(count_starts(&mut local, Time(0)), 3);
+    local.block(&shape, 2);
+    assert_eq!(count_starts(&mut local, Time(0)), 1);
+    let later = local.deadline().unwrap();
+    assert_eq!(count_starts(&mut local, later), 3, "those that run may be waiting for the rest");
+}
+
+#[test]
 fn tasks_that_all_wait_for_each_other_all_start_in_the_end() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     (0..1000).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
