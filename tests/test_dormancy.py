@@ -218,6 +218,11 @@ def write_natively(folder):
         file.write(b"line")
 
 
+def read_natively(_folder):
+    with io.FileIO(__file__) as file:
+        file.read()
+
+
 def send_a_datagram(_folder):
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.sendto(b"count", ("127.0.0.1", 9))
@@ -237,6 +242,7 @@ REASONS = {
     "alarm": (lambda _: signal.alarm(10 * PATIENCE_S), {}),
     "unrecorded": (lambda folder: attempt(folder / "tally"), {}),
     "native write": (write_natively, {}),
+    "native read": (read_natively, {}),
     "no retries": (str, {"max_retries": 0}),
     "resource": (str, {"resources": {"lock": 1}}),
 }
@@ -253,6 +259,46 @@ def test_a_task_keeps_its_process_if_anyone_could_tell_that_it_had_gone(start, t
     assert [name for name, pid in pids.items() if not is_running(pid)] == []
     (tmp_path / "open").touch()
     assert set(upwell.get(refs, timeout=PATIENCE_S)) == {"through"}
+
+
+def test_it_wakes_with_all_that_it_had_seen_and_may_have_imported(start, tmp_path):
+    start(0)
+    gate = once_exists.remote(tmp_path / "open")
+
+    def read():
+        import fractions
+
+        seen = (tmp_path / "open").exists(), time.time(), fractions.Fraction(1, 2)
+        upwell.get(gate)
+        return seen
+
+    ref = dormant(tmp_path / "pid", read)
+    dormant_at = time.time()
+    (tmp_path / "open").touch()
+    was_open, began_at, _ = upwell.get(ref, timeout=PATIENCE_S)
+    assert not was_open
+    assert began_at < dormant_at
+
+
+def test_what_other_tasks_leave_in_a_process_changes_no_call(start, tmp_path):
+    start(0)
+    counter = Counter.options(num_cpus=0).remote()
+
+    @upwell.remote
+    def visit(gate=None):
+        vars(os)["visits"] = visits = vars(os).get("visits", 0) + 1
+        if gate:
+            counter.add.remote(visits)
+            upwell.get(gate)
+        return visits
+
+    gate = once_exists.options(num_cpus=0).remote(tmp_path / "open")
+    until(lambda: upwell.get(visit.remote()) > 5)
+    ref = visit.remote([gate])
+    added = until(lambda: upwell.get(counter.add.remote(0)))
+    time.sleep(1)
+    (tmp_path / "open").touch()
+    assert upwell.get(ref, timeout=PATIENCE_S) == added
 
 
 def test_a_machine_with_room_makes_no_task_dormant(monkeypatch, disconnected):

@@ -14,6 +14,13 @@ The thresholds have a unit test only: no real machine was filled.
 **Cost.** A deep program takes up to 2,048 more processes on a node, some 11 GB if there is room (*estimated*). More tasks refuse, and a chain of thousands of those exhausts a machine.
 The counts are of the process, so a worker that has refused once always does. A logged command or copy that wrote anything counts as unknown, and so does writing a `.pyc`.
 
-**Still open.** On a crowded node, a dormant task whose calls depend on something unrecorded makes them again, with a warning (`dormant_task_repeats_call_after_native_read.py`).
-The kernel counts reads too, but imports are among them, and to refuse every task that has read a file natively would exhaust the machine for the many whose files never change.
-An extension module's `mkdir` or `send` is counted nowhere. An image of the process, in place of a replay, would cure both, and was not tried.
+## What it had read
+
+A dormant task whose calls depended on a file that native code had read, or on a global that an earlier task had left, made them again or gave another result.
+So did one that had looked at a clock or a file since its last call, as that part of its tape was still in its process.
+
+The tape is now sent first. A worker refuses if the kernel has counted any read but a module's or the engine's own. To count bytes, and allow recorded ones, missed the reading of an empty file. Only a process's first task is made
+dormant, and it wakes in a new process. An extension module's `mkdir` or `send` is counted nowhere, so a worker that has loaded one is kept until the machine is full. By then
+the kernel is about to kill a worker, whose task would be replayed just the same.
+
+The tests are `dormant_task_repeats_call_after_native_read.py`, and three in `tests/test_dormancy.py`. It costs a fork for each waking, and more tasks keep their processes.

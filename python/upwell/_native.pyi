@@ -615,6 +615,14 @@ class Performer:
     def keep_recording(self, name: str) -> None:
         """This thread's step has raised. Its node keeps what it would take to run it again, for `upwell replay`."""
 
+    @staticmethod
+    def unknown_reads() -> int:
+        """How many more reads the process has made than were noted. Unless that is 0, its task is not made dormant."""
+
+    @staticmethod
+    def note_reads(count: int) -> None:
+        """A re-run would find the same as these reads did."""
+
     def report_outdated(self) -> None: ...
     def retire(self) -> None: ...
 

@@ -28,6 +28,6 @@ pub use values::lease::Ref;
 pub use values::payload::{Incoming, Outcome, Outgoing};
 pub use values::recipe::Recipe;
 pub use worker::capturer::{Capturer, Holdings};
-pub use worker::last_words;
 pub use worker::performer::Performer;
 pub use worker::{Inputs, Worker};
+pub use worker::{footprint, last_words};

@@ -19,7 +19,7 @@ import time
 from typing import NoReturn
 
 from upwell import _launch, _native
-from upwell._worker import classes, exits, inputs, randomness
+from upwell._worker import classes, exits, imports, inputs, randomness
 from upwell._worker.checkpoints import origins
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
@@ -128,6 +128,7 @@ def preload() -> None:
     with contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
         importlib.import_module("numpy.random")
     exits.install()
+    imports.note_reads()
     inputs.install()
     randomness.install()
     origins.pass_over_preloaded()

@@ -1,4 +1,4 @@
-# Bug W2: open.
+# Bug W2: fixed.
 """A task reads a file by native code, and waits for a child that changes it. No fault.
 If the task was made dormant it reads something else, and calls the child again."""
 

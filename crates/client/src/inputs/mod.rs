@@ -119,8 +119,9 @@ impl RecordedInputs for Inputs {
 
     fn take_ahead_of(&mut self, within: Option<TaskId>, branch: impl Fn() -> Branch, op: &Op) -> Vec<(TaskId, Bytes)> {
         // The history behind a savepoint may yet be replayed.
+        let is_parting = matches!(op, Op::AcceptDormancy(_));
         if self.steps.is_empty()
-            || !(op.is_output() || (matches!(op, Op::BeginCheckpoint) && !self.is_capture_unrepeatable))
+            || !(op.is_output() || is_parting || (matches!(op, Op::BeginCheckpoint) && !self.is_capture_unrepeatable))
         {
             return Vec::new();
         }
@@ -145,8 +146,9 @@ impl RecordedInputs for Inputs {
             stint::end();
         }
         let mut pieces = Vec::new();
-        for step in
-            self.changed.extract_if(.., |step| self.is_actor || matches!(op, Op::LetGo(_)) || Some(*step) == within)
+        for step in self
+            .changed
+            .extract_if(.., |step| self.is_actor || is_parting || matches!(op, Op::LetGo(_)) || Some(*step) == within)
         {
             let inputs = self.steps.get_mut(&step).expect("a step is listed only until it is forgotten");
             inputs.is_listed = false;

@@ -80,6 +80,7 @@ impl Bell {
         let rung = !watched[0].revents().is_empty();
         if rung {
             _ = rustix::io::read(&self.0, &mut [0; 8]);
+            crate::worker::footprint::note_reads(1);
         }
         let happened = |event| watched[1].revents().intersects(event | PollFlags::HUP | PollFlags::ERR);
         let (readable, writable) = (happened(PollFlags::IN), happened(PollFlags::OUT));

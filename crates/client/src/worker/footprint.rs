@@ -1,21 +1,25 @@
 //! Whether a worker could be ended, and its task run again later, with nobody the wiser.
 //!
 //! Others may be relying on a thread, a child process, a socket or a lock of the task's. So it must have none.
-//! Nor may it have written anything that a replay would write again, which the kernel's count shows.
+//! Nor may it have written anything that a replay would write again, or have read anything that a replay might find changed.
+//! The kernel's counts show both.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use rustix::io::Errno;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
+use upwell_link::cores;
 
 /// The main thread, and the keeper.
 const OWN_THREADS: usize = 2;
 
 static HAS_ACTED_UNRECORDED: AtomicBool = AtomicBool::new(false);
 static KNOWN_WRITES_BYTES: AtomicU64 = AtomicU64::new(0);
+static KNOWN_READS: AtomicU64 = AtomicU64::new(0);
 
 /// The process may have done something that a re-run would do again.
 pub fn note_unrecorded() {
@@ -25,6 +29,16 @@ pub fn note_unrecorded() {
 /// The process has written this much for the engine, or in a way that a re-run would leave out.
 pub fn note_write(size_bytes: usize) {
     KNOWN_WRITES_BYTES.fetch_add(size_bytes as u64, Relaxed);
+}
+
+/// The process has made this many reads for the engine, or of what a re-run would find the same.
+pub fn note_reads(count: u64) {
+    KNOWN_READS.fetch_add(count, Relaxed);
+}
+
+/// How many more it has made.
+pub fn unknown_reads() -> u64 {
+    unknown().map_or(0, |(reads, _)| reads)
 }
 
 /// A worker as it was before it ran anything.
@@ -38,7 +52,7 @@ impl Footprint {
         let descriptors = fs::read_dir("/proc/self/fd").ok()?.flatten().map(|entry| entry.path());
         let open = descriptors.filter_map(|path| Some((fs::read_link(&path).ok()?, path)));
         let open = open.filter(|(target, _)| !target.starts_with("/proc")).collect();
-        Some(Footprint { open, unknown_writes_bytes: unknown_writes_bytes()? })
+        Some(Footprint { open, unknown_writes_bytes: unknown()?.1 })
     }
 
     pub fn is_unchanged(&self) -> bool {
@@ -46,17 +60,23 @@ impl Footprint {
             && fs::read_dir("/proc/self/task").is_ok_and(|threads| threads.count() <= OWN_THREADS)
             && !has_children()
             && !has_alarm()
+            && unknown_reads() == 0
             && Footprint::take().is_some_and(|now| {
                 now.open.is_subset(&self.open) && now.unknown_writes_bytes == self.unknown_writes_bytes
             })
     }
 }
 
-/// The kernel counts those of ended threads and children too. Only a change in this figure means anything.
-fn unknown_writes_bytes() -> Option<u64> {
-    let counters = fs::read_to_string("/proc/self/io").ok()?;
-    let all_bytes: u64 = counters.lines().find_map(|line| line.strip_prefix("wchar: "))?.parse().ok()?;
-    Some(all_bytes.wrapping_sub(KNOWN_WRITES_BYTES.load(Relaxed)))
+/// Reads, and bytes written. The kernel counts those of ended threads and children too.
+fn unknown() -> Option<(u64, u64)> {
+    let (mut file, mut text) = (File::open("/proc/self/io").ok()?, [0; 512]);
+    let (length, known_reads) = (file.read(&mut text), KNOWN_READS.fetch_add(1, Relaxed) + cores::all_own_reads());
+    let counters = str::from_utf8(&text[..length.ok()?]).ok()?;
+    let count = |name| counters.lines().find_map(|line| line.strip_prefix(name))?.parse::<u64>().ok();
+    Some((
+        count("syscr: ")?.wrapping_sub(known_reads),
+        count("wchar: ")?.wrapping_sub(KNOWN_WRITES_BYTES.load(Relaxed)),
+    ))
 }
 
 fn has_children() -> bool {

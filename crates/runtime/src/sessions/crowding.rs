@@ -1,7 +1,10 @@
 //! When a node's machine has no room for a process for each blocked task.
 //!
 //! A dormant task is run twice, and not all that a task does can be recorded. So none is made dormant until then.
+//! Nothing sees all that an extension module does. A worker that has loaded one is kept until the machine is all but
+//! full, when the kernel would soon kill one, and its task be run twice in any case.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use rustix::process::{Resource, getrlimit};
@@ -12,22 +15,49 @@ const MAX_SESSIONS: u64 = 2_048;
 /// Each worker takes a few descriptors and threads, and others need some too.
 const LIMIT_PER_SESSION: u64 = 8;
 const CROWDED_MEMORY_PERCENT: u64 = 60;
+const FULL_MEMORY_PERCENT: u64 = 90;
 
 /// How many blocked tasks the operator lets keep their processes, whatever room there is.
 pub fn chosen_bound() -> Option<usize> {
     std::env::var("UPWELL_BLOCKED_TASKS").ok()?.parse().ok()
 }
 
-pub fn is_crowded(sessions: usize) -> bool {
-    let in_container = fs::read_to_string("/sys/fs/cgroup/pids.max").ok().and_then(|text| text.trim().parse().ok());
-    let limits = [getrlimit(Resource::Nofile).current, getrlimit(Resource::Nproc).current, in_container];
-    chosen_bound().is_some() || lacks_room(sessions as u64, limits.into_iter().flatten().min(), os::memory::usage())
+#[derive(Debug, PartialEq)]
+enum Room {
+    Ample,
+    Crowded,
+    Full,
 }
 
-fn lacks_room(sessions: u64, limit: Option<u64>, memory: Option<(u64, u64)>) -> bool {
-    sessions >= MAX_SESSIONS
-        || limit.is_some_and(|limit| sessions * LIMIT_PER_SESSION >= limit)
-        || memory.is_none_or(|(used_bytes, all_bytes)| used_bytes >= all_bytes / 100 * CROWDED_MEMORY_PERCENT)
+pub fn lacks_room_for(worker: u32, sessions: usize) -> bool {
+    let in_container = fs::read_to_string("/sys/fs/cgroup/pids.max").ok().and_then(|text| text.trim().parse().ok());
+    let limits = [getrlimit(Resource::Nofile).current, getrlimit(Resource::Nproc).current, in_container];
+    let room = room(sessions as u64, limits.into_iter().flatten().min(), os::memory::usage());
+    chosen_bound().is_some() || room == Room::Full || (room == Room::Crowded && has_extensions(worker) == Some(false))
+}
+
+fn room(sessions: u64, limit: Option<u64>, memory: Option<(u64, u64)>) -> Room {
+    let uses = |percent| memory.map(|(used_bytes, all_bytes)| used_bytes >= all_bytes / 100 * percent);
+    if limit.is_some_and(|limit| sessions * LIMIT_PER_SESSION >= limit) || uses(FULL_MEMORY_PERCENT) == Some(true) {
+        Room::Full
+    } else if sessions >= MAX_SESSIONS || uses(CROWDED_MEMORY_PERCENT) != Some(false) {
+        Room::Crowded
+    } else {
+        Room::Ample
+    }
+}
+
+/// Whether the worker has native code that is neither its template's nor the standard library's.
+fn has_extensions(worker: u32) -> Option<bool> {
+    let status = fs::read_to_string(format!("/proc/{worker}/status")).ok()?;
+    let template = status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()?;
+    Some(libraries(worker)?.difference(&libraries(template)?).any(|path| !path.contains("/lib-dynload/")))
+}
+
+fn libraries(pid: u32) -> Option<BTreeSet<String>> {
+    let regions = fs::read_to_string(format!("/proc/{pid}/maps")).ok()?;
+    let code = regions.lines().filter(|line| line.contains(" r-xp "));
+    Some(code.filter_map(|line| Some(line[line.find('/')?..].to_owned())).collect())
 }
 
 #[cfg(test)]
@@ -35,11 +65,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_machine_is_crowded_once_memory_or_any_limit_runs_short() {
-        assert!(!lacks_room(300, Some(65_536), Some((500, 1_000))));
-        assert!(lacks_room(300, Some(65_536), Some((700, 1_000))));
-        assert!(lacks_room(300, Some(2_048), Some((0, 1_000))));
-        assert!(lacks_room(3_000, None, Some((0, 1_000))));
-        assert!(lacks_room(300, None, None));
+    fn a_machine_is_crowded_before_memory_or_any_limit_runs_out() {
+        assert_eq!(room(300, Some(65_536), Some((500, 1_000))), Room::Ample);
+        assert_eq!(room(300, Some(65_536), Some((700, 1_000))), Room::Crowded);
+        assert_eq!(room(3_000, None, Some((0, 1_000))), Room::Crowded);
+        assert_eq!(room(300, None, None), Room::Crowded);
+        assert_eq!(room(300, Some(65_536), Some((950, 1_000))), Room::Full);
+        assert_eq!(room(300, Some(2_048), Some((0, 1_000))), Room::Full);
+    }
+
+    #[test]
+    fn code_that_its_parent_lacks_is_an_extension() {
+        let mut child = std::process::Command::new("sleep").arg("10").spawn().unwrap();
+        assert_eq!(has_extensions(child.id()), Some(true));
+        child.kill().and_then(|()| child.wait()).unwrap();
     }
 }

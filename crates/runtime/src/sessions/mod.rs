@@ -221,10 +221,11 @@ impl Sessions {
     }
 
     pub fn reply(&mut self, now: Time, id: SessionId, mut reply: Reply, blobs: &Blobs, inbox: &mut Inbox) {
-        if matches!(reply, Reply::OfferDormancy(_)) && !crowding::is_crowded(self.lines.iter().len()) {
+        let sessions = self.lines.iter().len();
+        let Some(line) = self.lines.get(id.0).filter(|line| line.state.role != Role::Leaving) else { return };
+        if matches!(reply, Reply::OfferDormancy(_)) && !crowding::lacks_room_for(line.state.pid, sessions) {
             return;
         }
-        let Some(line) = self.lines.get(id.0).filter(|line| line.state.role != Role::Leaving) else { return };
         let far_behind = line.connection.backlog_bytes() > NOTICE_BACKLOG_LIMIT_BYTES
             || line.state.outbox.len() > NOTICE_BACKLOG_LIMIT_ITEMS;
         if far_behind && matches!(reply, Reply::Notice(Notice::Stdout { .. } | Notice::Stderr { .. })) {

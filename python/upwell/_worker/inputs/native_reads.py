@@ -13,6 +13,7 @@ from collections.abc import Iterator
 
 from upwell._native import Recorder
 from upwell._process import process
+from upwell._worker.imports import reads_noted
 
 _WAKE_UP_BYTES = 8
 """The engine itself reads this much at a time, from event counters."""
@@ -64,8 +65,10 @@ class NativeReads:
 def unseen() -> contextlib.AbstractContextManager[None]:
     """For reads that are no input of the actor's, or whose outcome is recorded."""
     actor = process.actor
+    if actor is None:
+        return reads_noted()
     is_counted = threading.current_thread() is threading.main_thread()
-    return actor.inputs.native_reads.ignored() if actor and is_counted else contextlib.nullcontext()
+    return actor.inputs.native_reads.ignored() if is_counted else contextlib.nullcontext()
 
 
 def _open_counters() -> int | None:

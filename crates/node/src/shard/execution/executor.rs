@@ -266,7 +266,7 @@ impl Executor {
             self.staffing.release(id);
             return true;
         };
-        let must_be_cold = self.findings.contains_key(&id);
+        let must_be_cold = self.findings.contains_key(&id) || self.dormant.contains_key(&id);
         let Some((session, is_warm)) = self.staffing.claim_for_task(id, tenant, must_be_cold) else { return false };
         if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
             cx.outbox.push(Output::Favour(session));

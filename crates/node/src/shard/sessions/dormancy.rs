@@ -30,6 +30,7 @@ pub(super) struct Dormancy {
 
 impl Dormancy {
     /// A task that holds more than cores is bounded by that, and may be using it as a lock.
+    /// One whose process has run others may depend on what they left in it.
     pub fn allows(&mut self, ledger: &Ledger, attempt: &Attempt) -> bool {
         let Some((job, step)) = ledger.tables().job(attempt.step.job).zip(ledger.tables().step(attempt.step)) else {
             return false;
@@ -39,7 +40,8 @@ impl Dormancy {
             self.unrepeatable.insert(spec.driver);
         }
         let holds_only_cores = job.demand().resources.other.is_empty() && spec.group().is_none();
-        let may_run_again = job.actor.is_none() && job.demand().max_retries > 0 && spec.stream().is_none();
+        let may_run_again =
+            job.actor.is_none() && job.demand().max_retries > 0 && spec.stream().is_none() && !attempt.is_warm;
         let is_cancelled = ledger.tables().cancellation(attempt.step).is_some();
         holds_only_cores && may_run_again && !is_behind && !is_cancelled && !self.unrepeatable.contains(&spec.driver)
     }
