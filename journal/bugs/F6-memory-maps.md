@@ -16,7 +16,13 @@ copy is whole, and each later one has the pages that have changed.
 
 **Cost.** A copy of the map for each call, and a search of it and a save for each wait. Not measured.
 
-**Still open.** A map of over 32 MB in a task (`tests/bugs/files/task_counts_in_a_huge_map.py`), or of over 8 MB in a call that had not replied, has no view. Searching
-it at every wait would make the usual task, which only fills its map, too slow to use. Nor has the map of an actor with threads (`threaded_actor_counts_in_a_map.py`). Its calls
-have no moment in common at which a view could end, and one that stayed would hide the writes of others. A word that the lost
+**Actors with threads or coroutines** had no view (`threaded_actor_counts_in_a_map.py`). Now each turn of a call is a stretch: it begins by saving the pages that have changed, and a replay has one view
+until the last turn in the log is over. That costs a search and a save for each turn, in an actor that has a writable map of up to 32 MB. To keep the view until the open calls had finished
+was tried first, and hid from them what their own tasks had written. The test is `test_overlapping_calls_add_to_a_map_once_and_see_what_others_wrote`.
+
+**Large maps.** One of over 32 MB in a task, or 8 MB in a plain actor, has no view: to copy it would make the usual task, which fills its own slice, too slow to use. Up to 1 GB, the log now says which stretches
+were completed, and a replay maps the file privately for those, so their writes are not made again (`task_counts_in_a_huge_map.py`). That costs a sync and a save for each wait.
+
+**Still open.** In a large map, the writes since the last wait are made again (`task_adds_to_a_huge_map_between_waits.py`), and a replay reads what is there now. To save each page before its first write
+would need it protected, and then a system call that writes there would fail. What an actor's own threads write outside any call may be written again too. A word that the lost
 attempt had changed, and that the re-run leaves as it first was, keeps the lost attempt's value.

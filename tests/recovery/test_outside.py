@@ -659,3 +659,41 @@ def test_a_pipeline_is_run_once_though_its_source_has_failed_unseen(testbed, fol
 
     assert run_through_a_death(testbed, 1, program) == (status, [0])
     assert (folder / "lines").read_text() == "y\n"
+
+
+@pytest.mark.parametrize("is_async", [False, True], ids=["threads", "coroutines"])
+def test_overlapping_calls_add_to_a_map_once_and_see_what_others_wrote(testbed, tmp_path, is_async):
+    @upwell.remote
+    def post(number):
+        np.memmap(tmp_path / "bins", np.int64, "r+")[1000 + number] = number
+
+    class Threads:
+        def __init__(self):
+            self.bins, self.lock = np.memmap(tmp_path / "bins", np.int64, "w+", shape=2000), threading.Lock()
+
+        def add(self, number):
+            self.count(0)
+            upwell.get(post.remote(number))
+            return self.count(1), int(self.bins[1000 + number])
+
+        def count(self, place):
+            with self.lock:
+                self.bins[place] += 1
+                return int(self.bins[place])
+
+    class Coroutines(Threads):
+        async def add(self, number):
+            self.count(0)
+            await post.remote(number)
+            return self.count(1), int(self.bins[1000 + number])
+
+    cls = Coroutines if is_async else Threads
+    histogram = upwell.remote(max_concurrency=3, num_cpus=0)(cls).remote()
+    replies = [histogram.add.remote(number) for number in range(120)]
+    upwell.get(replies[30])
+    testbed.kill_node_of(cls.__name__)
+    upwell.get(replies[70], timeout=50)
+    upwell.kill(histogram, no_restart=False)
+    counts, numbers = zip(*upwell.get(replies, timeout=50), strict=True)
+    assert (sorted(counts), list(numbers)) == (list(range(1, 121)), list(range(120)))
+    assert np.fromfile(tmp_path / "bins", np.int64)[:2].tolist() == [120, 120]

@@ -20,7 +20,7 @@ from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, gpus, randomness
-from upwell._worker.inputs import made, native_reads, queues
+from upwell._worker.inputs import made, maps, native_reads, queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
 from upwell._worker.performance import complete
@@ -305,6 +305,7 @@ class HostedActor:
         if midway and self.background:
             raise RuntimeError("it has threads, or calls that overlap")
         rest = self.background and self.background.at_rest(self._instance)
+        maps.overlapping.end_views()
         saved = self.checkpointer.save((_Settings(self.settings), checkpoints.state_of(self._instance), rest, midway))
         with unrecorded():
             made.sync(made.unsynced())
@@ -329,8 +330,8 @@ class HostedActor:
     def _watch_replies(self) -> None:
         self.watch = self.checkpointer.watch(self._instance)
         if self.watch and self.overlap:
-            if self.watch.written_maps:
-                self.warn("maps", checkpoints.explain_map(self.watch.written_maps[0]))
+            for path in self.watch.large_maps:
+                self.warn("maps", checkpoints.explain_map(path))
             self.watch = None
 
     def warn(self, topic: str, trouble: str) -> None:

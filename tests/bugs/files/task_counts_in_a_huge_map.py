@@ -1,4 +1,4 @@
-# Bug F6: open.
+# Bug F6: fixed.
 """A task counts five calls in a memory map of 64 MB, and loses its node. Its replay adds to what the file already
 holds. Right: it counts five."""
 

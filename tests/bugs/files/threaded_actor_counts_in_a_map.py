@@ -1,4 +1,4 @@
-# Bug F6: open.
+# Bug F6: fixed.
 """An actor with threads counts 20 calls in a memory map, and loses its node in the last. The replay adds to what the
 file already holds. Right: it counts 20."""
 

@@ -20,12 +20,16 @@ from typing import Any, NamedTuple
 from upwell._native import Performer, Recorder, Session
 from upwell._process import process, thread
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import clocks, outside
+from upwell._worker.inputs import clocks, entropy, outside
+from upwell._worker.overlap.spawning import here
 
 MAX_BYTES = 8 << 20
 """Of a map. It is copied for every call."""
-_MAX_TASK_BYTES = 32 << 20
-"""A task's is copied once, and then searched for changes at each wait."""
+MAX_SEARCHED_BYTES = 32 << 20
+"""A task's is copied once, and then searched for changes at each wait. So is that of an actor with threads."""
+_MAX_PRIVATE_BYTES = 1 << 30
+"""A larger one has no view, but is private to a replay for each stretch that the log says was completed."""
+_COMPLETED = site_of("maps completed")
 _BLOCK_BYTES = 256 << 10
 _WORD_BYTES = 8
 _FIXED, _SYNCHRONOUSLY = 0x10, 0x4
@@ -36,6 +40,9 @@ paths: set[str] = set()
 """Of the files that may be mapped."""
 
 _views: list[_View] = []
+_private: list[_Region] = []
+_is_incomplete = False
+"""The log has yet to be told of this stretch's end, for the sake of a large map."""
 _saved: dict[tuple[str, int], bytearray] = {}
 """What each map held as the stretch began. Only the pages that have changed since are saved for the next."""
 _call: tuple[int, bool] | None = None
@@ -78,15 +85,20 @@ class _View:
             self._memory.write(page)
             self._content[start : start + len(page)] = page
 
+    def publish(self) -> None:
+        for at, page in (pages := _changed_pages(self._content, self._present)).items():
+            for start, end in _differences(self._content[at : at + len(page)], page):
+                self._file.seek(self.region.offset + at + start)
+                self._file.write(page[start:end])
+        _apply(pages, self._content)
+
     def end(self, *, is_news: bool) -> None:
         with self._file, self._memory, self._present:
-            for at, page in _changed_pages(self._content, self._present).items() if is_news else ():
-                for start, end in _differences(self._content[at : at + len(page)], page):
-                    self._file.seek(self.region.offset + at + start)
-                    self._file.write(page[start:end])
+            self.publish() if is_news else self.settle()
             for region in _regions():
                 if (it := self.beneath(region)) is not region:
                     _map(it.address, it.size_bytes, self._file, it.offset)
+            self.publish()  # Another thread may have written meanwhile.
 
 
 def _changed_pages(old: bytearray, new: Any) -> dict[int, bytes]:
@@ -118,36 +130,38 @@ def _libc() -> ctypes.CDLL:
     return ctypes.CDLL(None, use_errno=True)
 
 
-def _map(address: int, size_bytes: int, file: io.FileIO, offset: int) -> None:
+def _map(address: int, size_bytes: int, file: io.FileIO, offset: int, sharing: int = mmap.MAP_SHARED) -> None:
     function = _libc().mmap
     function.restype = ctypes.c_void_p
     function.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long
-    protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _FIXED
+    protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, sharing | _FIXED
     if function(address, size_bytes, protection, flags, file.fileno(), offset) != address:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
-def _regions() -> list[_Region]:
+def _regions(access: bytes = b" rw-s ") -> list[_Region]:
     with io.FileIO("/proc/self/maps") as table:
         text = table.readall()
     outside.touch(len(text))
     regions = []
     for line in text.splitlines():
-        if b" rw-s " in line:
+        if access in line:
             span, _, offset, _, inode, *path = os.fsdecode(line).split(maxsplit=5)
             start, end = (int(bound, 16) for bound in span.split("-"))
             regions.append(_Region(start, end - start, int(offset, 16), int(inode), "".join(path)))
     return regions
 
 
-def _mapped() -> dict[tuple[str, int], _Region]:
+def _mapped(*, are_large: bool = False) -> dict[tuple[str, int], _Region]:
     """Two views of one file would not show each other's writes, so a file that is mapped twice has none."""
     regions = [functools.reduce(lambda it, view: view.beneath(it), _views, it) for it in (_regions() if paths else ())]
     regions = [it for it in regions if it.path in paths]
-    if paths and not regions and not _is_any_open():
+    if paths and not regions and not _private and not _is_any_open():
         paths.clear()
-    names, limit_bytes = [it.path for it in regions], MAX_BYTES if process.actor else _MAX_TASK_BYTES
-    return {(it.path, it.offset): it for it in regions if it.size_bytes <= limit_bytes and names.count(it.path) == 1}
+    limit_bytes = MAX_BYTES if process.actor and not process.actor.background else MAX_SEARCHED_BYTES
+    least, most = (limit_bytes, _MAX_PRIVATE_BYTES) if are_large else (0, limit_bytes)
+    names = [it.path for it in regions]
+    return {(it.path, it.offset): it for it in regions if least < it.size_bytes <= most and names.count(it.path) == 1}
 
 
 def _is_any_open() -> bool:
@@ -158,22 +172,29 @@ def _is_any_open() -> bool:
 def begin_call() -> None:
     """Or goes on with it, if it has just made a map."""
     global _call, _sleeps
-    if thread.run and Recorder.is_recording() and not (process.actor and process.actor.background):
+    if process.actor and process.actor.background and not _call:
+        overlapping.look()
+    elif thread.run and Recorder.is_recording():
         _intercept()
         _call, _sleeps = (threading.get_ident(), thread.run.finished), 0
         _begin_stretch(*_end_stretch())
 
 
 def end_call() -> None:
-    global _call
+    global _call, _is_incomplete
+    if overlapping.is_in_use:
+        overlapping.end_call()
     if _call:
         _end_views(is_news=not _call[1])
+        _share_again()
+        _is_incomplete = False
         _saved.clear()
         _call = None
 
 
 def _end_stretch() -> tuple[int, tuple[Any] | None]:
     """Returns the site of the next, and what the maps held as that began, if an earlier attempt came so far."""
+    _complete()
     site = site_of("maps", sorted(_mapped()))
     past = recall(site)
     if not past:
@@ -181,7 +202,38 @@ def _end_stretch() -> tuple[int, tuple[Any] | None]:
     return site, past
 
 
+def _complete() -> None:
+    global _is_incomplete
+    _share_again()
+    if _is_incomplete:
+        _is_incomplete = False
+        _sync(_mapped(are_large=True))
+        record(_COMPLETED, None)
+        outside.save()
+
+
+def _keep_private() -> None:
+    global _is_incomplete
+    if (large := _mapped(are_large=True)) and recall(_COMPLETED):
+        for region in large.values():
+            with unrecorded(), io.FileIO(region.path, "r+") as file:
+                _map(region.address, region.size_bytes, file, region.offset, mmap.MAP_PRIVATE)
+            _private.append(region)
+    else:
+        _is_incomplete = bool(large)
+
+
+def _share_again() -> None:
+    """Unless the code has closed them."""
+    for region in _regions(b" rw-p ") if _private else ():
+        if any(0 <= region.address - it.address < it.size_bytes and region.path == it.path for it in _private):
+            with unrecorded(), io.FileIO(region.path, "r+") as file:
+                _map(region.address, region.size_bytes, file, region.offset)
+    _private.clear()
+
+
 def _begin_stretch(site: int, past: tuple[Any] | None) -> None:
+    _keep_private()
     mapped = _mapped()
     for key in _saved.keys() - (past[0] if past else mapped or _saved).keys():
         del _saved[key]
@@ -254,11 +306,97 @@ def _is_in_call() -> bool:
 
 def _catch_up() -> None:
     """What comes next may show another process the file."""
+    if _views and overlapping.is_in_use:
+        return overlapping.publish()
     if _views and _is_in_call():
         if not Recorder.is_replaying():
             _end_views(is_news=True)
         for view in _views:
             view.settle()
+
+
+class _Overlapping:
+    """For an actor with threads or coroutines. Each turn of a call is a stretch, and a replay has one view for all.
+
+    What is saved forms one chain, in the order of the turns, from a whole copy after each checkpoint.
+    """
+
+    def __init__(self) -> None:
+        self.is_in_use = False
+        self._link = 0
+
+    def look(self, point: object = None) -> None:
+        """`point` tells a thread's turns apart, since one may have been taken before there was a map."""
+        run, strand = thread.run, here.strand
+        if _call or not run or not Recorder.branch() or not self._turns():
+            return
+        self.is_in_use = True
+        _intercept()
+        site, was_pinned = site_of("overlapping maps", point), bool(strand and strand.is_pinned)
+        try:
+            if strand:
+                strand.is_pinned = True
+            if past := recall(site):
+                self._look_again(*past[0])
+            elif not run.finished and not (point and self._is_scripted()):
+                self._look_now(site)
+        finally:
+            if strand:
+                strand.is_pinned = was_pinned
+
+    def _look_again(self, previous: int, link: int, entries: dict[tuple[str, int], Any]) -> None:
+        if entries:
+            self.publish()
+            if previous != self._link:  # A call that has failed since is left out.
+                _saved.clear()
+            self._link = link
+            for key, entry in entries.items():
+                _load(key, entry)
+            _show_saved(_mapped())
+
+    def _look_now(self, site: int) -> None:
+        """While a strand is in the middle of its code, a replay could not tell which of its writes had been made."""
+        _end_views(is_news=True)
+        if not (mapped := _mapped()):
+            return _saved.clear()
+        entries, previous = {}, self._link
+        if not any(it.preempted_at for it in list(self._turns().strands.values())):
+            entries = {key: _save(key, region) for key, region in mapped.items()}
+            self._link = site_of(entropy.real_urandom(8))
+        record(site, (previous, self._link, entries))
+        _sync(mapped)
+        outside.save()
+
+    def publish(self) -> None:
+        """The file has all that was written before the last turn in the log."""
+        for view in _views if not self._is_scripted() else ():
+            view.publish()
+
+    def end_call(self) -> None:
+        self.publish()
+        if thread.run and not thread.run.finished:
+            _sync(_mapped())
+
+    def end_turn(self) -> None:
+        if _views and not _call and not self._is_scripted():
+            _end_views(is_news=True)
+
+    def end_views(self) -> None:
+        """Ahead of a checkpoint, which may cut off the chain."""
+        if self.is_in_use:
+            _end_views(is_news=True)
+            _saved.clear()
+
+    def _is_scripted(self) -> bool:
+        turns = self._turns()
+        return bool(turns.script.turns or any(it.part.readings for it in list(turns.strands.values())))
+
+    @staticmethod
+    def _turns() -> Any:
+        return process.actor and process.actor.background and process.actor.background.turns
+
+
+overlapping = _Overlapping()
 
 
 @functools.cache
@@ -293,4 +431,5 @@ def _intercept() -> None:
         wrap(Session, name, waiting)
     for owner, name in (Session, "submit"), (Performer, "yield_item"), (outside.Request, "carry_out"):
         wrap(owner, name, showing)
-    clocks.sleep_instead = sleeping
+    if not overlapping.is_in_use:
+        clocks.sleep_instead = sleeping

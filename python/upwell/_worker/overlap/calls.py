@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import thread
-from upwell._worker.inputs import markers
+from upwell._worker.inputs import maps, markers
 from upwell._worker.overlap.lulls import Lulls
 from upwell._worker.overlap.spawning import here
 from upwell._worker.performance import Performance
@@ -87,6 +87,7 @@ class Overlap(abc.ABC):
     def _end(self, call: Call, outcome: Outcome) -> None:
         if here.strand:
             here.strand.pin_reply()
+        maps.end_call()
         if call.id not in self._leaving:
             self._stage.finish_call(outcome)
             self._forget(call)

@@ -9,6 +9,7 @@ from collections.abc import Callable, Coroutine, Generator, Iterable
 from typing import Any
 
 from upwell._process import process
+from upwell._worker.inputs import maps
 from upwell._worker.overlap.calls import Call
 from upwell._worker.overlap.mail import Mailbox
 from upwell._worker.overlap.spawning import here
@@ -144,6 +145,8 @@ class Acting(Coroutine[Any, Any, Any]):
         strand.leave_background()
         call.enter(strand.turns.performer)
         try:
+            if maps.paths:
+                maps.overlapping.look()
             return method(argument)
         finally:
             loop.call = None

@@ -210,7 +210,8 @@ class Strand:
     def _mark(self) -> None:
         self.record_inputs()
         if self._handed_over_here():
-            self._hand_over()
+            self.turns.release(self)
+            self.turns.take(self, TURN, is_mark=True)
         elif not self.part.turns and not self.is_alone() and not self.turns.script.turns:
             self.turns.script.record(TURN, self.name, self.point)
 

@@ -16,6 +16,7 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import Performer, Recorder, SessionLost
+from upwell._worker.inputs import maps
 from upwell._worker.overlap import blocking
 from upwell._worker.overlap.activity import Activity
 from upwell._worker.overlap.origins import Origin, origins, users_frames
@@ -107,14 +108,19 @@ class Turns:
         if strand.label in self.private_methods:
             self._set_free(strand)
 
-    def take(self, strand: Strand, kind: int, detail: Any = None) -> Any:
-        """Waits for a turn. Returns `detail`, or what stood for that in the run which is being replayed."""
+    def take(self, strand: Strand, kind: int, detail: Any = None, *, is_mark: bool = False) -> Any:
+        """Waits for a turn. Returns `detail`, or what stood for that in the run which is being replayed.
+
+        That run went straight on at a mark.
+        """
         detail = self._await_turn(strand, kind, detail)
         if strand.is_stale:
             strand.is_stale = False
             self.performer.act_for(self.background)
         if strand.part.tapes:
             strand.change_tape()
+        if maps.paths and not strand.is_background and not is_mark:
+            maps.overlapping.look(strand.point)
         return detail
 
     def _await_turn(self, strand: Strand, kind: int, detail: Any) -> Any:
@@ -149,6 +155,8 @@ class Turns:
         return asking if asking and not self.is_wanted else next(iter(self._queue), asking)
 
     def release(self, strand: Strand) -> None:
+        if maps.paths and self.holder is strand:
+            maps.overlapping.end_turn()
         with self.mutex:
             strand.record_inputs()
             if self.holder is strand:
@@ -311,6 +319,7 @@ class Turns:
         with self.mutex:
             if self.holder is strand and not (self.script.turns or strand.part.turns or strand.is_finished):
                 self.script.record(PREEMPTION, strand.name, strand.point, (None, True))
+                strand.preempted_at.append(None)
                 self._preempt(strand)
 
     def _preempt(self, holder: Strand) -> None:
