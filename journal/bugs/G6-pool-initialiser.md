@@ -6,7 +6,8 @@
 
 **Fix.** In a pool that has an initialiser, each process has one dict of globals for each such module. A later pickle adds the
 names that it lacks, and replaces only the module's own functions. A class is filled in once: at first each chunk set its attributes back.
+A function's next copy is given the attributes that were set on the last, as in `work.connection = ...`.
 
-**Tests.** `tests/bugs/extras/pool_initializer_is_not_seen.py`.
+**Tests.** `tests/bugs/extras/pool_initializer_is_not_seen.py` and `pool_initializer_marks_a_function.py`.
 
 **Cost.** Such a pool does not see what the driver assigns after it has first been sent, as in the standard library.

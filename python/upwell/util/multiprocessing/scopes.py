@@ -24,6 +24,8 @@ class _Scopes:
     def __init__(self) -> None:
         self.globals: dict[tuple[Any, Any], dict[str, Any]] = {}
         """Of each module that has come by value, by its name and its file."""
+        self.functions: dict[types.CodeType, tuple[types.FunctionType, dict[str, Any]]] = {}
+        """The latest copy of each of those modules' own, and the attributes that it came with."""
         self.classes: weakref.WeakSet[type] = weakref.WeakSet()
 
 
@@ -53,6 +55,10 @@ def _fill_function_in_scope(function: types.FunctionType, state: tuple[dict[str,
     scope, (attributes, slots) = function.__globals__ if _own() else {}, state
     new = {name: it for name, it in slots["__globals__"].items() if name not in scope or _is_twin(scope[name], it)}
     _fill_function(function, (attributes, slots | {"__globals__": new}))
+    if (own := _own()) and _is_twin(function, function):
+        earlier, shipped = own.functions.get(function.__code__, (function, attributes))
+        vars(function).update({name: it for name, it in vars(earlier).items() if it is not shipped.get(name, own)})
+        own.functions[function.__code__] = function, attributes
 
 
 @functools.wraps(_fill_class)
