@@ -21,3 +21,6 @@ the lease holds those refs until it can. `tests/bugs/calls/ref_kept_from_code_ex
 
 That costs such a task a count of those objects, and a walk through the code's objects when the count has changed. The worker looks again only
 after a task, so an idle one keeps what a thread has since finished with. Ray keeps it for ever.
+
+**So did a ref from inside a kept value**, such as an item of a kept generator. A step takes no hold on what is inside a value that it reads, since that value outlives it. But one that only the
+lease holds does not. The lease now takes over the steps' refs before it releases anything. `ref_from_a_cached_value_expires.py` shows it.

@@ -132,7 +132,12 @@ impl State {
         if let Some(Connection { outbox, memory: Some(memory), .. }) = &mut self.connection {
             memory.returns().into_iter().for_each(|blob| outbox.push(&ClientFrame::Return(blob)));
         }
-        self.lease.releases().chunks(RELEASES_PER_REQUEST).for_each(|part| self.session.release(part.to_vec()));
+        let releases = self.lease.releases();
+        // A step counts on a value that it has read to hold the refs inside, and that may be one of these.
+        if !releases.is_empty() && self.session.role == Role::Worker {
+            self.inherit_holds();
+        }
+        releases.chunks(RELEASES_PER_REQUEST).for_each(|part| self.session.release(part.to_vec()));
         if self.session.capture_stage() != CaptureStage::UnderWay {
             self.session.let_go(self.lease.take_abandoned());
         }
@@ -142,7 +147,7 @@ impl State {
     pub fn inherit_holds(&mut self) {
         let objects = self.lease.inherit();
         if !objects.is_empty() {
-            self.speak().queue(None, Op::Hold(objects));
+            self.session.queue(None, Op::Hold(objects));
         }
     }
 
