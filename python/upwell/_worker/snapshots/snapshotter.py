@@ -24,10 +24,12 @@ from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, signals
+from upwell._worker.snapshots.limits import Limits
 from upwell._worker.snapshots.locked_files import LockedFiles
 from upwell._worker.snapshots.machines import Needs
 from upwell._worker.snapshots.open_files import OpenFiles
 from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
+from upwell._worker.snapshots.pools import Pools
 from upwell._worker.snapshots.writing import Declined, Header, Writing
 
 if TYPE_CHECKING:
@@ -70,7 +72,7 @@ class Snapshotter:
         self._streams = _standard_streams()
         self._open_files = OpenFiles()
         self.locked_files = LockedFiles()
-        process.snapshot_hooks += self._open_files, self.locked_files
+        process.snapshot_hooks += self._open_files, self.locked_files, Limits(), Pools()
         if self._is_wanted:
             self.capturer.on_long_step(self._consider_step)
 
@@ -114,11 +116,9 @@ class Snapshotter:
         first_after_s = 0 if is_urgent else _FIRST_BETWEEN_CALLS_S
         if order.is_tied:
             return self._take_or_turn_to_pickles()
-        is_last_chance = order.is_leaving and not self._is_busy()
+        # A replay from before it locked or closed a file would meet its own writes, or undo those of others.
         has_other_files = not self._pace.failures and self.locked_files.has_others(is_thorough=True)
-        is_last_chance |= (
-            has_other_files and not self._is_busy()
-        )  # A replay from before them would meet its own writes.
+        is_last_chance = (order.is_leaving or has_other_files) and not self._is_busy()
         if is_last_chance or self._is_due(first_after_s, has_history=True, is_pressing=order.is_pressing):
             return self._has_lull() and self._take(None)
         # It may be long until one is worth its cost, but if it has no pickle either its owner should hear so now.
