@@ -14,8 +14,18 @@ hole. A working folder that has gone is made again. Whatever else fails has [the
 
 **Cost.** Each such file once more on every copy. An image's writer reads it again each time. Not measured. Images have a new format, and older ones are refused.
 
+## Larger files
+
+A file of over 64 MB was needed in place and unchanged, so an old actor waited for ever if it was removed or updated.
+
+- One that is still the same file is used as it now is, as a small one is.
+- Each machine that agrees to an image keeps a [spare](K2-snapshot-fits-no-machine.md) of the larger files that it reads, if they come to 768 MB or less. All actors that read one file share its spare, which is
+  checked against the image's digest before it is used. Once the file has lost its path, later images carry it. The test is `large_input_removed.py`.
+
+**Cost.** A copy on three machines or more, made once, or once an hour if the file keeps changing. Large spares keep to 2 GB, and one may stay there after its original has been deleted.
+
 ## Still open
 
-A file of over 64 MB is needed in place. If it is removed while an actor has it open, and the actor's history has outgrown its fallback, the actor waits until the file is put
-back: `large_input_removed.py`. A copy of a data set on each machine would fill the disks. A hard link costs nothing, but was given up: it cannot cross file systems, and it would keep a
+Inputs that come to more are needed in place. If one is removed while an actor has it open, and the actor's history has outgrown its fallback, the actor waits until the file is put
+back: `huge_input_removed.py`. A copy of such a data set on each machine would fill the disks. A hard link costs nothing, but was given up: it cannot cross file systems, and it would keep any amount of a
 user's data on the disk after they had deleted it, with nothing to say when the last image that needs it has gone.

@@ -24,6 +24,7 @@ Any busy actor outgrows its fallback within minutes, and images are the default.
 
 - Each machine that agrees to an image keeps *spares* of its libraries, in `/var/tmp/upwell-libraries-UID` (`crates/snapshot/src/image/spares.rs`). A restore maps the spare if the file
   at the path has changed, so the process goes on with what it had loaded, as a living one does. The test is `library_upgraded_under_old_actor.py`.
+  Libraries of over 64 MB have spares too, in another 2 GB, if they come to 768 MB or less: `large_library_upgraded.py`.
 - An actor that is drained, and that only an image could bring back, takes another and asks the machines afresh. If they object, it leaves as a pickle. The test is `old_actor_is_drained_to_lesser_machines.py`.
 
 **Cost.** About 50 MB on each machine for Python and Upwell, copied once for each version. The folder keeps to 2 GB, and takes nothing more when its disk has under 1 GB free. A drain waits for one more image of each old actor.
@@ -34,4 +35,8 @@ A pickle beside every image would run the user's hooks in every actor ([K7](K7-p
 ## Still open
 
 An actor whose history has outgrown its fallback waits for a machine that fits if its node *dies*, and those that are left lack a processor feature or never had its libraries:
-`old_actor_dies_among_lesser_machines.py`. So it does if a library of over 64 MB, such as PyTorch's, is upgraded before its next image. Nothing is lost. Only the whole history would cure that, and it would fill the disks.
+`old_actor_dies_among_lesser_machines.py`. So it does if larger libraries, such as PyTorch's for CUDA, are upgraded before its next image. Nothing is lost. Only the whole history would cure that, and it would fill the disks.
+
+To restore the image anyway, and wait only if an instruction traps, would pass that test, whose machines only hide a flag. It would cure no real machine: glibc chooses its routines as it loads, and in a Python that was
+looked at, `memmove`, `strlen` and `memchr` each reached an AVX-512 instruction within their first ten bytes. A pickle as a last resort was not built. Nothing can verify it once the image cannot be run, so it would turn a wait that
+a user can end into [a silent loss](K4-pickle-is-trusted.md), also when the right machine is only being restarted.

@@ -416,7 +416,7 @@ def test_what_no_snapshot_can_hold_is_named(testbed):
 def library_in(folder):
     """Its path. An image carries no library, and no machine keeps a spare of one so large."""
     shutil.copy(sys.executable, path := folder / "library.so")
-    os.truncate(path, 65 << 20)
+    os.truncate(path, 769 << 20)
     return path
 
 

@@ -1,6 +1,6 @@
-# Bug K1: open.
-"""An old actor has a file of over 64 MB open, which is then removed, and its node dies. No image carries so large a
-file, so it waits for ever. It should come back."""
+# Bug K1: fixed.
+"""An old actor has a file of over 64 MB open, which is then removed, and its node dies. No image carried so large a
+file, so it waited for ever. It should come back and read on, and again from the image that follows."""
 
 from harness import *
 from _tools import *
@@ -15,17 +15,24 @@ class Reader:
         self.calls += 1
         return self.calls
 
+    def read(self):
+        return os.pread(self.file.fileno(), 3, 65 << 20)
+
 
 def main():
-    start()
+    start(4)
     with open(path := f"{DIR}/input", "wb") as file:
-        file.truncate(65 << 20)
+        file.seek(65 << 20)
+        file.write(b"end")
     reader = Reader.remote(path)
     calls = outgrow_fallback(reader, "Reader")
     home = node_of("actors", "Reader")
     os.remove(path)
     kill(home)
-    return differs(answer(reader.work.remote(), 10), calls + 1)
+    first = answer([reader.work.remote(), reader.read.remote()])
+    calls += outgrow_fallback(reader, "Reader") if first == [calls + 1, b"end"] else 0
+    lose("Reader")
+    return differs([first[1], answer([reader.work.remote(), reader.read.remote()])], [b"end", [calls + 2, b"end"]])
 
 
 run(main)

@@ -12,6 +12,8 @@ use crate::sys::PAGE_BYTES;
 
 /// A larger one is needed in place, as a library is.
 pub const MAX_CARRIED_BYTES: u64 = 64 << 20;
+/// Large files that come to no more than this have spares. One is carried once it has lost its path.
+pub const MAX_SPARED_BYTES: u64 = 768 << 20;
 const FIRST_ADDRESS: usize = 1 << 60;
 const ADDRESSES_EACH: usize = 1 << 32;
 

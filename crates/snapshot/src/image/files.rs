@@ -13,7 +13,7 @@ use rustix::fs::{Access, MemfdFlags, access, memfd_create};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::carried::MAX_CARRIED_BYTES;
+use super::carried::{MAX_CARRIED_BYTES, MAX_SPARED_BYTES};
 use super::{Digest, Index, Spares, digest};
 
 /// A larger library is known by the digest that its linker gave it. PyTorch maps over 3 GB, and a machine that must
@@ -98,7 +98,8 @@ pub fn can_make_folder(path: &Path) -> bool {
 
 impl NeededFile {
     pub fn is_carried(&self) -> bool {
-        matches!(self.purpose, Purpose::Read | Purpose::Written) && self.bytes <= MAX_CARRIED_BYTES
+        let max_bytes = if self.inode.is_some() { MAX_CARRIED_BYTES } else { MAX_SPARED_BYTES };
+        matches!(self.purpose, Purpose::Read | Purpose::Written) && self.bytes <= max_bytes
     }
 
     pub fn is_output(&self) -> bool {
@@ -111,7 +112,8 @@ impl NeededFile {
         let is_long_enough =
             metadata.len() == self.bytes || (self.purpose == Purpose::Read && metadata.len() > self.bytes);
         // The process would have seen a change to its own file, had it lived.
-        let is_own = self.is_carried() && self.inode == Some(metadata.ino()) && metadata.created().ok() == self.born;
+        let is_own =
+            self.purpose != Purpose::Code && self.inode == Some(metadata.ino()) && metadata.created().ok() == self.born;
         let is_same =
             || Ok(self.stamp == Some(Stamp::of(&metadata, boot)) || digest_of(file, self.bytes)? == self.digest);
         match metadata.is_file() {
@@ -123,6 +125,21 @@ impl NeededFile {
 
     fn open_if_met(&self, path: &Path, boot: Digest) -> io::Result<Option<File>> {
         open(path).and_then(|file| Ok(self.is_met_by(&file, boot)?.then_some(file)))
+    }
+
+    /// Whether it is needed in place, and is larger than the files that are carried or that always have spares.
+    pub fn is_large(&self, purpose: Purpose) -> bool {
+        self.purpose == purpose && self.bytes > MAX_CARRIED_BYTES && !self.is_carried()
+    }
+
+    /// An input that keeps changing has one name, so that its versions do not pile up.
+    fn name_of_large_spare(&self) -> Digest {
+        if self.purpose == Purpose::Code { self.digest } else { digest(self.path.as_os_str().as_encoded_bytes()) }
+    }
+
+    pub fn keep_large_spare(&self, spares: Spares, boot: Digest) -> io::Result<()> {
+        let original = self.open_if_met(&self.path, boot)?;
+        original.map_or(Ok(()), |original| spares.add_large(self.name_of_large_spare(), &original, self.bytes))
     }
 
     /// If it is a library that is here, and that is small enough.
@@ -151,6 +168,15 @@ impl NeededFile {
         if let Some(Ok(Some(file))) = spare.map(|spare| self.open_if_met(&spare, boot)) {
             return Ok(OpenedFile { file, stands_in_for: None });
         }
+        let spare = spares.map(|spares| spares.path_of_large(self.name_of_large_spare()));
+        if let Some(Ok(Some(spare))) = spare
+            .filter(|_| self.is_large(Purpose::Code) || self.is_large(Purpose::Read))
+            .map(|it| self.open_if_met(&it, boot))
+        {
+            let file = if self.purpose == Purpose::Code { Ok(spare) } else { copy_to_stand_in(spare) };
+            let file = file.map_err(|error| format!("memory for the file {path}: {error}"))?;
+            return Ok(OpenedFile { file, stands_in_for: None });
+        }
         let can_be_made = || !self.path.exists() && can_make_folder(&self.path);
         if !self.is_carried() || (self.is_output() && !can_be_made()) {
             return Err(lack);
@@ -161,6 +187,13 @@ impl NeededFile {
         };
         stand_in().map_err(|error| format!("memory for the file {path}: {error}"))
     }
+}
+
+/// Later images carry it, since other machines may have no spare.
+fn copy_to_stand_in(mut spare: File) -> io::Result<File> {
+    let mut stand_in = File::from(memfd_create(c"stand-in", MemfdFlags::CLOEXEC)?);
+    spare.rewind()?;
+    io::copy(&mut spare, &mut stand_in).map(|_| stand_in)
 }
 
 fn digest_of(mut file: &File, bytes: u64) -> io::Result<Digest> {

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use super::Spares;
-use super::files::{self, NeededFile, OpenedFile};
+use super::carried::MAX_SPARED_BYTES;
+use super::files::{self, NeededFile, OpenedFile, Purpose};
 use crate::{Refused, arch, process};
 
 /// What a machine must have in order to restore an image. It is small, and can be checked without the image.
@@ -42,10 +43,16 @@ impl Requirements {
         self.open_files(spares).err().unwrap_or_default()
     }
 
-    /// Of as many of its libraries as it can. The image fits this machine just as well without them, for now.
+    /// Of as many of its libraries and large inputs as it can. The image fits this machine just as well without them, for now.
     pub fn keep_spares(&self, spares: Spares) {
         if let Ok(boot) = files::boot() {
             self.files.iter().for_each(|file| _ = file.keep_spare(spares, boot));
+            for purpose in [Purpose::Code, Purpose::Read] {
+                let large = self.files.iter().filter(|file| file.is_large(purpose));
+                if large.clone().map(|file| file.bytes).sum::<u64>() <= MAX_SPARED_BYTES {
+                    large.for_each(|file| _ = file.keep_large_spare(spares, boot));
+                }
+            }
         }
     }
 

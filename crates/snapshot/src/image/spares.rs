@@ -1,18 +1,22 @@
-//! Copies of the libraries that images need, which stand in once the originals have been upgraded or removed.
+//! Copies of the libraries and large inputs that images need, which stand in once the originals are replaced or gone.
 //!
 //! A living process goes on with the library that it loaded, and so does a restored one. They are not links, since
 //! whatever was done to a link would be done to the original.
 
 use std::fs::{self, File};
-use std::io::{self, Seek};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use super::Digest;
 
-/// Beyond this, those that have gone unread the longest are removed.
+/// Beyond this much of the small or of the large ones, those that have gone unread the longest are removed.
 const MAX_BYTES: u64 = 2 << 30;
 const MIN_FREE_BYTES: u64 = 1 << 30;
+const LARGE: &str = "large";
+/// An input that keeps changing is copied no more often than this.
+const INPUT_GAP: Duration = Duration::from_secs(3600);
 
 /// Their folder, which only this user may control.
 #[derive(Clone, Copy)]
@@ -30,7 +34,7 @@ impl Spares<'_> {
 
     pub(super) fn add(self, digest: Digest, mut library: &File) -> io::Result<()> {
         let (bytes, path) = (library.metadata()?.len(), self.path_of(digest));
-        self.make_room(bytes)?;
+        self.make_room(bytes, false)?;
         let draft = path.with_extension(rustix::thread::gettid().as_raw_nonzero().to_string());
         let mut copy = File::create_new(&draft)?;
         library.rewind()?;
@@ -38,9 +42,29 @@ impl Spares<'_> {
         outcome.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))
     }
 
-    fn make_room(self, bytes: u64) -> io::Result<()> {
+    pub(super) fn path_of_large(self, name: Digest) -> PathBuf {
+        self.path_of(name).with_extension(LARGE)
+    }
+
+    /// Of many processes that ask at once, only one copies it. A copy that is cut short fails the check before its use.
+    pub(super) fn add_large(self, name: Digest, mut original: &File, bytes: u64) -> io::Result<()> {
+        let path = self.path_of_large(name);
+        if let Ok(spare) = path.metadata() {
+            let is_current = spare.len() == bytes && spare.ctime() > original.metadata()?.ctime();
+            if is_current || spare.modified()?.elapsed().is_ok_and(|age| age < INPUT_GAP) {
+                return File::open(path)?.read_exact_at(&mut [0], 0);
+            }
+            fs::remove_file(&path)?;
+        }
+        self.make_room(bytes, true)?;
+        original.rewind()?;
+        io::copy(&mut original.take(bytes), &mut File::create_new(path)?).map(drop)
+    }
+
+    fn make_room(self, bytes: u64, is_large: bool) -> io::Result<()> {
         let entries = fs::read_dir(self.0)?.flatten().filter_map(|it| Some((it.metadata().ok()?, it.path())));
-        let mut spares: Vec<_> = entries.collect();
+        let mut spares: Vec<_> =
+            entries.filter(|(_, path)| (path.extension() == Some(LARGE.as_ref())) == is_large).collect();
         spares.sort_by_key(|(found, _)| std::cmp::Reverse(found.atime()));
         let mut total_bytes = bytes;
         for (found, path) in spares {
