@@ -6,6 +6,7 @@
 
 **Fix.** A response is logged once it has been read, at httpx's transport and at aiohttp's connector (`_worker/inputs/http_clients.py`).
 An async actor's replay must wake its loop just as the first run did. So there httpx works on a loop of its own, in another thread, and wakes the actor's once for a response.
+An aiohttp session cannot leave its loop, but its connections can: [K13](K13-async-actor-on-a-socket.md).
 
 **Tests.** `test_requests_by_httpx_and_aiohttp_are_sent_once` and `test_an_async_actor_posts_by_httpx_once`.
 
@@ -14,4 +15,3 @@ An async actor's replay must wake its loop just as the first run did. So there h
 **Still open.** What is sent on a bare socket is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. The connection has died, and its bytes do not say which of them set
 the session up, and must be sent again, and which gave orders, and must not. A conversation that had ended could be given from the log, but not one that is encrypted, since
 native code draws its keys. And that cannot be known before some of the old answers have been used.
-An async actor's requests by aiohttp are not recorded either, since a session cannot leave its loop: `async_actor_posts_by_aiohttp_twice.py`.

@@ -1,9 +1,21 @@
-# K13: an actor whose overlapping calls read a socket dies in its replay
+# K13: an async actor that read a socket died in its replay
+
+**How it showed.** An async actor asked a server by an asyncio stream, or by aiohttp. Its replay asked again, and was ended because the answers, or their order, differed.
+
+**Cause.** Its loop recorded which sockets were ready, and not what they brought. No checkpoint can go with a reply, since other calls are in the middle of their own conversations.
+
+**Fix.** The loop gives out transports of its own (`_worker/overlap/transports.py`). The real connection, with its TLS, is on a loop in another thread (`wires.py`). All that it brings is mail, and is recorded
+with the turns, so a replay needs no server. A *conversation* is a connection, or one of aiohttp's requests on it. One that had ended is never sent again. One that was open is sent again on a new connection, whose
+first answers are dropped if they are the old ones. An idle HTTP connection is hung up for an image, and opened again by its next request.
+
+**Tests.** `async_actor_talks_on_a_socket.py`, `async_actor_posts_by_aiohttp_twice.py`, `test_an_async_actor_keeps_its_aiohttp_session_and_posts_once` and
+`test_an_async_actors_open_stream_goes_on_only_if_it_is_given_the_same_answers`.
+
+**Cost.** Two hops between threads for each answer, and up to two saves for a conversation that is not a `GET`. What is received stays in the record until a checkpoint, up to 256 MB.
 
 ## Still open
 
-What it receives is not recorded ([F12](F12-other-clients.md)), so its replay asks again, and is ended if the answers or their order differ. It is warned when it first reads one. The test is
-`async_actor_talks_on_a_socket.py`.
+An open conversation whose answers differ the second time raises `ConnectionResetError`, though the actor lives. [F12](F12-other-clients.md) says why no engine can resume one.
 
-A plain actor is safe because a checkpoint goes with the reply. Here other calls are in the middle of their own conversations, and no checkpoint can hold a connection that is in use. Replies would have to wait
-for a lull, which never comes if one call waits for what another's reply sets off.
+These are not recorded, so a replay talks again, and is ended if it differs: a server in the actor, a connection to the actor's own child, datagrams, `loop.sock_recv`, a thread's blocking socket, and what is
+received beyond 256 MB between two checkpoints. The actor is warned. TLS that a library does by itself above the transport, as anyio's, has other keys in a replay.

@@ -2,8 +2,10 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import fcntl
 import http.server
+import itertools
 import json
 import multiprocessing
 import os
@@ -11,6 +13,7 @@ import pathlib
 import random
 import shutil
 import socket
+import socketserver
 import sqlite3
 import ssl
 import subprocess
@@ -569,6 +572,61 @@ def test_an_async_actor_posts_by_httpx_once(testbed):
         kill("Gateway")
         assert upwell.get(gateway.read.remote()) == numbers
     assert sorted(numbers) == list(range(len(posts))) == list(range(40))
+
+
+def test_an_async_actor_keeps_its_aiohttp_session_and_posts_once(testbed):
+    @upwell.remote
+    class Gateway:
+        def __init__(self):
+            import aiohttp
+
+            self.session, self.numbers = aiohttp.ClientSession(), []
+
+        async def ask(self, prompt):
+            async with self.session.post(url, json=prompt) as response:
+                self.numbers.append((await response.json())["number"])
+
+        async def read(self):
+            return self.numbers
+
+    url, posts = serve()
+    gateway = Gateway.remote()
+    for kill in testbed.kill_node_of, testbed.kill_worker_of:
+        upwell.get([gateway.ask.remote(len(posts) + number) for number in range(10)])
+        numbers = upwell.get(gateway.read.remote())
+        kill("Gateway")
+        assert upwell.get(gateway.read.remote()) == numbers
+    assert sorted(numbers) == list(range(len(posts))) == list(range(20))
+
+
+@pytest.mark.parametrize("answers_alike", [True, False])
+def test_an_async_actors_open_stream_goes_on_only_if_it_is_given_the_same_answers(testbed, answers_alike):
+    class Adder(socketserver.StreamRequestHandler):
+        def handle(self):
+            for total in itertools.accumulate(map(int, self.rfile), initial=starts.pop(0)):
+                self.wfile.write(b"%d\n" % total)
+
+    @upwell.remote
+    class Client:
+        async def connect(self, address):
+            self.reader, self.writer = await asyncio.open_connection(*address)
+            self.totals = [int(await self.reader.readline())]
+
+        async def add(self, number):
+            with contextlib.suppress(ConnectionResetError):
+                self.writer.write(b"%d\n" % number)
+                self.totals.append(int(await self.reader.readline()))
+            return self.totals
+
+    starts, server = [0, 0 if answers_alike else 7], socketserver.ThreadingTCPServer(("127.0.0.1", 0), Adder)
+    server.daemon_threads = True
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    client = Client.remote()
+    upwell.get(client.connect.remote(server.server_address))
+    for number in 1, 2:
+        upwell.get(client.add.remote(number))
+    testbed.kill_node_of("Client")
+    assert upwell.get(client.add.remote(3)) == [0, 1, 3, 6][: 4 if answers_alike else 3]
 
 
 def test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many(testbed, folder):

@@ -1,6 +1,6 @@
-# Bug K13: open.
-"""An async actor asks a server for something on a stream. That is not recorded, and no checkpoint goes
-with its replies, so its replay asks again, and it is dead for good. It should come back with its three tickets."""
+# Bug K13: fixed.
+"""An async actor asks a server for something on a stream. Its replay asked again, and it was
+dead for good. It should come back with its three tickets."""
 
 import asyncio
 import itertools

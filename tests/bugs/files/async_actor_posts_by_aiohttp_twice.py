@@ -1,5 +1,5 @@
-# Bug F12: open.
-"""An async actor posts to a server by aiohttp, and loses its node in the same call. Its replay posts again.
+# Bug F12: fixed.
+"""An async actor posts to a server by aiohttp, and loses its node in the same call. Its replay posted again.
 Right: the server has one post."""
 
 from harness import *

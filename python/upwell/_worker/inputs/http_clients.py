@@ -5,10 +5,9 @@ A response is logged whole, once it has been read. One that was half read at the
 
 from __future__ import annotations
 
-import _thread
 import contextlib
-import functools
 import socket
+import sys
 import types
 import zlib
 from collections.abc import AsyncIterator, Callable, Generator, Iterator
@@ -18,7 +17,7 @@ from upwell._native import Recorder
 from upwell._process import process
 from upwell._recording import site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, outside, responses, sites
+from upwell._worker.inputs import branches, outside, relay, responses, sites
 from upwell._worker.inputs.outside import Request
 
 _EXTENSIONS = "http_version", "reason_phrase"
@@ -28,6 +27,7 @@ _IS_STREAMED = "upwell_is_streamed"
 def install() -> None:
     when_imported("httpx", _adapt_httpx)
     when_imported("aiohttp", _adapt_aiohttp)
+    when_imported("aiohappyeyeballs", _defer_connecting)
 
 
 class _Exchange:
@@ -139,15 +139,6 @@ def _is_on_actors_loop() -> bool:
     return bool(is_recorded and asyncio._get_running_loop() and not branches.has_own_loop())
 
 
-@functools.cache
-def _relay() -> Any:
-    import asyncio
-
-    loop = asyncio.SelectorEventLoop()
-    _thread.start_new_thread(loop.run_forever, ())
-    return loop
-
-
 async def _live(work: Callable[[], Any] | None) -> Any:
     """Awaits what `work` returns, which a replay lacks. An actor's loop leaves it to another, and is woken once."""
     import asyncio
@@ -173,11 +164,11 @@ async def _live(work: Callable[[], Any] | None) -> Any:
         loop.call_soon_threadsafe(deliver, future, None)
         return await future
     with unrecorded():
-        _relay().call_soon_threadsafe(begin)
+        relay.loop().call_soon_threadsafe(begin)
     try:
         return await future
     except asyncio.CancelledError:
-        _relay().call_soon_threadsafe(lambda: tasks[0].cancel())
+        relay.loop().call_soon_threadsafe(lambda: tasks[0].cancel())
         raise
 
 
@@ -319,8 +310,18 @@ def _adapt_aiohttp(aiohttp: Any) -> None:
         protocol.force_close()
         return aiohttp.connector.Connection(connector, request.connection_key, protocol, loop)
 
+    def mark_request(connection: Any, req: Any) -> Any:
+        """An actor's loop records its connections, and needs to know only where a request ends."""
+        transport = connection.transport
+        if hasattr(transport, "begin_request") and not req.proxy and "Upgrade" not in req.headers:
+            transport.begin_request(req.method, is_change=req.method not in responses.SAFE_METHODS)
+            connection.add_callback(transport.end_request)
+        return connection
+
     async def connect(self: Any, req: Any, *args: Any, **keywords: Any) -> Any:
-        if not (asker := outside.asker()) or not branches.has_own_loop() or not _is_logged(req.url.host, req.headers):
+        if not branches.has_own_loop():
+            return mark_request(await real(self, req, *args, **keywords), req)
+        if not (asker := outside.asker()) or not _is_logged(req.url.host, req.headers):
             return await real(self, req, *args, **keywords)
         body = getattr(req.body, "_value", req.body)
         headers = list(req.headers.items())
@@ -343,3 +344,19 @@ def _adapt_aiohttp(aiohttp: Any) -> None:
         return connection
 
     sites.replace(aiohttp.BaseConnector, "connect", connect)
+
+
+def _defer_connecting(module: Any) -> None:
+    """aiohttp connects its sockets by way of this library."""
+    import asyncio
+
+    real = module.start_connection
+
+    async def start_connection(addr_infos: Any, **options: Any) -> Any:
+        loop: Any = asyncio.get_running_loop()
+        is_aiohttps = sys._getframe(1).f_globals.get("__name__") == "aiohttp.connector"
+        if not is_aiohttps or branches.has_own_loop() or not loop.records(addr_infos[0][4][0]):
+            return await real(addr_infos, **options)
+        return relay.Unconnected(lambda: real(addr_infos, **options | {"loop": relay.loop()}))
+
+    sites.replace(module, "start_connection", start_connection)

@@ -26,7 +26,7 @@ from upwell._worker.inputs.outside import Request, Summary
 
 SAFE_METHODS = "GET", "HEAD", "OPTIONS"
 _PIECE_BYTES = 1 << 20
-_SHORT_BODY_BYTES = 64 << 10
+SHORT_BODY_BYTES = 64 << 10
 """It is read and logged together with its head."""
 MAX_BODY_BYTES = 64 << 20
 """A replay that wants more than this of one response asks for it again."""
@@ -212,7 +212,7 @@ class _Stream(io.RawIOBase):
         live = self._live = self._ask()
         lines = [f"HTTP/{live.version / 10} {live.status} {live.reason}", *map(": ".join, live.getheaders()), "", ""]
         head = "\r\n".join(lines).encode("latin-1")
-        if live.length is not None and live.length <= _SHORT_BODY_BYTES and not live.chunked:
+        if live.length is not None and live.length <= SHORT_BODY_BYTES and not live.chunked:
             return head + live.fp.read(live.length), None, None
         return head, site_of(entropy.real_urandom(8)), live.length
 

@@ -8,12 +8,14 @@ import itertools
 from collections.abc import Callable, Coroutine, Generator, Iterable
 from typing import Any
 
+from upwell._native import Recorder
 from upwell._process import process
-from upwell._worker.inputs import maps
+from upwell._worker.inputs import maps, relay, responses
 from upwell._worker.overlap.calls import Call
 from upwell._worker.overlap.mail import Mailbox
 from upwell._worker.overlap.spawning import here
 from upwell._worker.overlap.strands import Strand
+from upwell._worker.overlap.transports import Connections, Transport
 
 
 class Future(asyncio.Future[Any]):
@@ -56,7 +58,8 @@ class Loop(asyncio.SelectorEventLoop):
         self.room = asyncio.Semaphore(size)
         self.call: Call | None = None
         """The one that has started the task which is running."""
-        self.mailbox = Mailbox(strand, lambda handle: self._ready.append(handle))
+        self.mailbox = Mailbox(strand, lambda handle: self._ready.append(handle), Connections(self))
+        process.snapshot_hooks.append(self.mailbox.connections)
         self.strangers = itertools.count()
         """Numbers the callbacks from threads that take no turns."""
         super().__init__(self.mailbox)
@@ -111,6 +114,43 @@ class Loop(asyncio.SelectorEventLoop):
         if self.mailbox.post_callback(name, handle, since):
             self._write_to_self()
         return handle
+
+    def records(self, host: str) -> bool:
+        """Whether a connection to it is recorded. A server in this actor, or in its child, must be sent the same."""
+        if not self.strand.turns.is_recorded or not Recorder.is_recording() or self.mailbox.has_files():
+            return False
+        return not self._as_before(responses.may_be_helper(host))
+
+    async def create_connection(self, protocol_factory: Any, host: Any = None, port: Any = None, **options: Any) -> Any:
+        sock = options.get("sock")
+        if not isinstance(sock, relay.Unconnected) and (sock or not self.records(str(host))):
+            return await super().create_connection(protocol_factory, host, port, **options)
+
+        async def dial(wire: Any) -> Any:
+            connected = {"sock": await sock.connect()} if sock else {}
+            return await relay.loop().create_connection(lambda: wire, host, port, **options | connected)
+
+        return await self._connect(protocol_factory(), dial, options.get("ssl"))
+
+    async def create_unix_connection(self, protocol_factory: Any, path: Any = None, **options: Any) -> Any:
+        if options.get("sock") or not self.records("localhost"):
+            return await super().create_unix_connection(protocol_factory, path, **options)
+        return await self._connect(
+            protocol_factory(),
+            lambda wire: relay.loop().create_unix_connection(lambda: wire, path, **options),
+            options.get("ssl"),
+        )
+
+    async def _connect(self, protocol: Any, dial: Any, context: Any) -> tuple[Transport, Any]:
+        transport = Transport(self, protocol, dial, context)
+        await transport.open()
+        return transport, protocol
+
+    async def start_tls(self, transport: Any, protocol: Any, sslcontext: Any, **options: Any) -> Any:
+        if not isinstance(transport, Transport):
+            return await super().start_tls(transport, protocol, sslcontext, **options)
+        await transport.start_tls(protocol, sslcontext, options)
+        return transport
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Events, locks and queues remember their loop. In a checkpoint that stands for the restored actor's own."""

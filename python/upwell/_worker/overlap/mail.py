@@ -17,6 +17,7 @@ from typing import Any
 from upwell import _futures
 from upwell._worker.overlap.script import MAIL
 from upwell._worker.overlap.strands import PATIENCE_S, Strand
+from upwell._worker.overlap.transports import Connections
 from upwell._worker.patience import WakingClock
 
 # A round of the loop takes in fewer calls if the last took longer than this, since timers wait for it to end.
@@ -30,8 +31,9 @@ Events = list[tuple[selectors.SelectorKey, int]]
 class Mailbox(selectors.DefaultSelector):
     """Each item has a name that is the same in every run."""
 
-    def __init__(self, strand: Strand, deliver: Callable[[asyncio.Handle], None]) -> None:
+    def __init__(self, strand: Strand, deliver: Callable[[asyncio.Handle], None], connections: Connections) -> None:
         super().__init__()
+        self.connections = connections
         self.is_idle = False
         """Its loop has nothing to do, and is waiting."""
         self.registered = 0
@@ -45,7 +47,10 @@ class Mailbox(selectors.DefaultSelector):
         self._is_awaited = False
 
     def __bool__(self) -> bool:
-        return bool(self._calls or self._callbacks or len(self.get_map()) > 1)
+        return bool(self._calls or self._callbacks or self.connections.open or self.has_files())
+
+    def has_files(self) -> bool:
+        return len(self.get_map()) > 1
 
     def post_call(self, name: bytes, handle: asyncio.Handle) -> bool:
         """Returns whether the loop must be woken."""
@@ -78,9 +83,10 @@ class Mailbox(selectors.DefaultSelector):
         else:
             strand.reach(may_yield=True)
         took_s, last_turn_at, events = time.monotonic() - self._round_began, strand.turn_at, None
+        self.connections.end_round(is_last=timeout != 0)
         if timeout != 0 and not strand.part.turns and not strand.part.readings:
             self.is_idle = True
-            if not self._calls and not self._callbacks:
+            if not self._calls and not self._callbacks and not self.connections.news:
                 events = strand.step_out(functools.partial(super().select, timeout))
             self.is_idle = False
         if events is None:
@@ -111,9 +117,11 @@ class Mailbox(selectors.DefaultSelector):
             self._deliver(handle)
         ready = [(self._numbers[key.fd], mask) for key, mask in events if self._numbers[key.fd]]
         script = self._strand.turns.script
-        script.record(MAIL, self._strand.name, self._strand.point, (names, ready, script.now() - awaited_since))
+        mail = names, ready, script.now() - awaited_since
+        news = self.connections.take_in() if self.connections.news else None
+        script.record(MAIL, self._strand.name, self._strand.point, (*mail, news) if news else mail)
 
-    def _repeat(self, names: list[Hashable], ready: list[tuple[int, int]], waited_s: float) -> Events:
+    def _repeat(self, names: list[Hashable], ready: list[tuple[int, int]], waited_s: float, news: Any = ()) -> Events:
         clock, patience_s = WakingClock(), PATIENCE_S + 2 * waited_s
         self._is_awaited = True
         for name in names:
@@ -125,6 +133,8 @@ class Mailbox(selectors.DefaultSelector):
                 self._strand.doze(_REPLAY_TICK_S)
             self._deliver(self._calls.pop(name) if name in self._calls else self._callbacks.pop(name)[0])
         self._is_awaited = False
+        if news and not self.connections.repeat(news):
+            self._strand.turns.diverge(self._strand, "had received something that was not recorded")
         for tick in itertools.count() if ready else ():
             found = {self._numbers[key.fd]: (key, mask) for key, mask in super().select(0)}
             if all(number in found and found[number][1] & mask for number, mask in ready):
