@@ -12,6 +12,15 @@ An aiohttp session cannot leave its loop, but its connections can: [K13](K13-asy
 
 **Cost.** Up to two saves for a request. httpx reads a body of up to 64 MB into memory before it sends it. Its async client reads all of a body that comes from a generator, however long.
 
-**Still open.** What is sent on a bare socket is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. The connection has died, and its bytes do not say which of them set
-the session up, and must be sent again, and which gave orders, and must not. A conversation that had ended could be given from the log, but not one that is encrypted, since
-native code draws its keys. And that cannot be known before some of the old answers have been used.
+## Bare sockets
+
+A conversation is logged whole when its socket is closed (`_worker/inputs/conversations.py`). So a replay knows at `connect` whether it has all of it. It is given each answer only if it has said the same so far.
+Otherwise it connects after all. Nothing is logged if the other end may be the process itself or its child, which has died with it. The test is `test_a_conversation_that_was_closed_is_not_sent_again`.
+The cost is up to two saves for a connection, and up to 64 MB of memory until it is closed.
+
+## Still open
+
+What was sent on a socket that was open at the death is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. No engine can know better. Take two servers that answer `done` to each line. One moves a robot.
+The other sets up a simulation that ends with its connection. The bytes are the same, and before the next line the first must be sent none of the old ones, and the second all of them.
+
+Datagrams are sent again. So is a closed conversation that had TLS, or whose socket was given to `select` or to a second thread, since a replay cannot follow those.

@@ -629,6 +629,39 @@ def test_an_async_actors_open_stream_goes_on_only_if_it_is_given_the_same_answer
     assert upwell.get(client.add.remote(3)) == [0, 1, 3, 6][: 4 if answers_alike else 3]
 
 
+def test_a_conversation_that_was_closed_is_not_sent_again(testbed):
+    class Robot(socketserver.StreamRequestHandler):
+        def handle(self):
+            for line in self.rfile:
+                orders.append(line)
+                self.wfile.write(b"%d\n" % len(orders))
+
+    def by_socket(order):
+        with socket.create_connection(address) as connection, connection.makefile() as replies:
+            connection.sendall(order)
+            return int(replies.readline())
+
+    async def by_stream(order):
+        reader, writer = await asyncio.open_connection(*address)
+        writer.write(order)
+        reply = int(await reader.readline())
+        writer.close()
+        await writer.wait_closed()
+        return reply
+
+    def work():
+        # The last is another order in the replay, and must not be given the first one's answer.
+        replies = by_socket(b"a\n"), by_socket(b"b\n"), asyncio.run(by_stream(b"c\n"))
+        by_socket(ssl.RAND_bytes(8).hex().encode() + b"\n")
+        return replies
+
+    orders, server = [], socketserver.ThreadingTCPServer(("127.0.0.1", 0), Robot)
+    address = server.server_address
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    assert once(testbed, work) == (1, 2, 3)
+    assert len(orders) == len(set(orders)) == 5
+
+
 def test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many(testbed, folder):
     @upwell.remote
     def is_next_on_tape(count):

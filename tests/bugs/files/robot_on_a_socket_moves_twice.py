@@ -1,6 +1,6 @@
 # Bug F12: open.
-"""A task sends a robot five orders over a bare socket, and loses its node. Its replay sends them again.
-Right: the robot gets each once."""
+"""A task sends a robot five orders over a bare socket, and loses its node while that is open. Its replay sends them
+again. Right: the robot gets each once."""
 
 from harness import *
 from _tools import *

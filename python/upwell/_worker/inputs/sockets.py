@@ -1,4 +1,4 @@
-"""A conversation on a bare socket cannot be replayed. So a checkpoint goes with the reply, and a replay is checked."""
+"""A conversation on a socket may not be in the log. So a checkpoint goes with the reply, and a replay is checked."""
 
 from __future__ import annotations
 
@@ -16,7 +16,7 @@ from upwell._native import Recorder
 from upwell._process import process
 from upwell._recording import replayed, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import commands, disks, outside, sites
+from upwell._worker.inputs import commands, conversations, disks, outside, sites
 from upwell._worker.overlap.spawning import here
 
 _RECEIVED = site_of("received")
@@ -80,11 +80,14 @@ def _check_sockets(socket: Any) -> None:
         sites.replace(cls, "recv", receiving)
         sites.replace(cls, "recv_into", receiving_into)
 
-    def connecting(self: Any, address: Any, real: Any = socket.socket.connect) -> None:
+    def connecting(self: Any, address: Any) -> None:
         if Recorder.is_recording():
             commands.note_conversation()
-        real(self, address)
+        asker = outside.asker()
+        conversations.connect(asker[0], self, address) if asker else real_connect(self, address)
 
+    real_connect = socket.socket.connect
+    conversations.follow(socket.socket)
     sites.replace(socket.socket, "connect", connecting)
     watch(socket.socket)
     when_imported("ssl", lambda ssl: watch(ssl.SSLSocket))

@@ -1,0 +1,290 @@
+"""What a step has said on a socket, from connecting to closing. One that the log says was closed is not sent again.
+
+A replay leaves its socket unconnected, and so always ready, and is given the answers while it says the same.
+One that was open at the death is not in the log, since only sending it again can bring the server to where it was.
+"""
+
+from __future__ import annotations
+
+import _socket
+import collections
+import contextlib
+import os
+import sys
+import threading
+import time
+import zlib
+from types import FrameType
+from typing import Any, NamedTuple
+
+from upwell._native import Recorder
+from upwell._recording import replayed, site_of
+from upwell._worker.inputs import branches, entropy, outside, responses, sites
+from upwell._worker.inputs.outside import Request
+from upwell._worker.overlap.spawning import here
+
+_ANSWER_BYTES = 100
+"""What it takes to keep an empty one."""
+_HANDSHAKE = b"\x16\x03"
+"""Of TLS, whose keys are drawn by native code."""
+_PATIENCE_S, _TICK_S = 5.0, 0.001
+_UNFOLLOWED = "fileno", "detach", "recvfrom", "recvfrom_into", "recvmsg", "recvmsg_into", "sendto"
+_raw = _socket.socket
+
+_open: dict[int, _Conversation] = {}
+"""By the `id` of the socket."""
+_may_serve = False
+"""The other end may be this process, or a fork of it. That is started again, and must be sent the same."""
+
+
+class _Answer(NamedTuple):
+    sent_bytes: int
+    checksum: int
+    """Of all that had been sent by then."""
+    delay_s: float
+    content: bytes | Exception | None
+    """None is the closing."""
+
+
+class _Conversation:
+    """One that is live."""
+
+    def __init__(self, request: Request) -> None:
+        self.thread = threading.get_ident()
+        self._request, self._branch = request, Recorder.branch()
+        self._answers: list[_Answer] = []
+        self._sent_bytes = self._checksum = self._size_bytes = 0
+        self._heard_at = time.monotonic()
+        self._addresses: dict[str, Any] = {}
+
+    def give_up(self, sock: Any) -> None:
+        _open.pop(id(sock), None)  # Another thread may have done so.
+
+    def send(self, sock: Any, name: str, data: Any, *args: Any) -> Any:
+        try:
+            count = getattr(_raw, name)(sock, data, *args)
+        except BlockingIOError:
+            raise
+        except BaseException:
+            self.give_up(sock)
+            raise
+        sent = memoryview(data).cast("B")[:count]
+        self._sent_bytes, self._checksum = self._sent_bytes + len(sent), zlib.crc32(sent, self._checksum)
+        self._heard_at = time.monotonic()
+        if sent[:2] == _HANDSHAKE or self._sent_bytes > responses.MAX_BODY_BYTES:
+            self.give_up(sock)
+        return count
+
+    def receive(self, sock: Any, size_bytes: int, flags: int) -> bytes:
+        try:
+            data = _raw.recv(sock, size_bytes, flags)
+        except BlockingIOError:
+            raise
+        except OSError as error:
+            self._note(type(error)(*error.args))
+            raise
+        self._note(data)
+        self._size_bytes += len(data) + _ANSWER_BYTES
+        if self._size_bytes > responses.MAX_BODY_BYTES:
+            self.give_up(sock)
+        return data
+
+    def _note(self, content: bytes | Exception | None) -> None:
+        before, self._heard_at = self._heard_at, time.monotonic()
+        self._answers.append(_Answer(self._sent_bytes, self._checksum, self._heard_at - before, content))
+
+    def address(self, sock: Any, name: str) -> Any:
+        return self._addresses.setdefault(name, getattr(_raw, name)(sock))
+
+    def shut_down(self, sock: Any, how: int) -> None:
+        _raw.shutdown(sock, how)
+
+    def close(self, sock: Any) -> None:
+        """One that has only connected may have been waiting for a server to start."""
+        del _open[id(sock)]
+        branch = Recorder.branch()
+        if (self._sent_bytes or self._answers) and (branch and branch.step) == (self._branch and self._branch.step):
+            self._note(None)
+            branches.run_as(self._branch, self._request.end, (self._answers, self._addresses))
+            outside.save()
+
+
+class _Replay(_Conversation):
+    def __init__(self, address: Any, answers: list[_Answer], addresses: dict[str, Any]) -> None:
+        self.thread, self._address, self._addresses = threading.get_ident(), address, addresses
+        self._left, self._sent = collections.deque(answers), bytearray()
+        self._answers = []
+        self._sent_bytes = self._checksum = 0
+        """Of what has been compared."""
+        self._heard_at, self._how = time.monotonic(), -1
+
+    def give_up(self, sock: Any) -> None:
+        """It has said something else, so it must have been another conversation."""
+        del _open[id(sock)]
+        timeout, position = sock.gettimeout(), 0
+        sock.settimeout(timeout or _PATIENCE_S)
+        try:
+            _raw.connect(sock, self._address)
+            for answer in self._answers:
+                _raw.sendall(sock, self._sent[position : answer.sent_bytes])
+                position = answer.sent_bytes
+                if isinstance(answer.content, bytes) and not _comes_again(sock, answer.content):
+                    outside.report_change("what it received on a socket")
+                    raise ConnectionResetError("a replay has used answers that the server no longer gives")
+            _raw.sendall(sock, self._sent[position:])
+            if self._how >= 0:
+                _raw.shutdown(sock, self._how)
+        finally:
+            sock.settimeout(timeout)
+
+    def send(self, sock: Any, name: str, data: Any, *args: Any) -> Any:
+        self._sent += (sent := memoryview(data).cast("B"))
+        self._heard_at = time.monotonic()
+        if len(self._sent) > self._left[-1].sent_bytes:
+            self.give_up(sock)
+        return len(sent) if name == "send" else None
+
+    def _has_said(self, answer: _Answer) -> bool:
+        if len(self._sent) < answer.sent_bytes:
+            return False
+        self._checksum = zlib.crc32(self._sent[self._sent_bytes : answer.sent_bytes], self._checksum)
+        self._sent_bytes = answer.sent_bytes
+        return self._checksum == answer.checksum
+
+    def receive(self, sock: Any, size_bytes: int, flags: int) -> bytes:
+        answer, waited_s = self._left[0], time.monotonic() - self._heard_at
+        is_early = answer.content is None or len(self._sent) < answer.sent_bytes
+        if sock.gettimeout() == 0 and waited_s < (2 * answer.delay_s + _PATIENCE_S if is_early else answer.delay_s):
+            time.sleep(_TICK_S)
+            raise BlockingIOError
+        if is_early or not self._has_said(answer):
+            self.give_up(sock)
+            return _raw.recv(sock, size_bytes, flags)
+        self._left.popleft()
+        if isinstance(content := answer.content, Exception):
+            raise content
+        assert content is not None
+        if content[size_bytes:]:
+            self._left.appendleft(answer._replace(delay_s=0, content=content[size_bytes:]))
+        self._heard_at = time.monotonic()
+        self._answers.append(answer._replace(content=content[:size_bytes]))
+        return content[:size_bytes]
+
+    def address(self, sock: Any, name: str) -> Any:
+        return self._addresses.get(name, self._address)
+
+    def shut_down(self, sock: Any, how: int) -> None:
+        self._how = how
+
+    def close(self, sock: Any) -> None:
+        if self._has_said(self._left[-1]):
+            del _open[id(sock)]
+        else:
+            with contextlib.suppress(OSError):
+                self.give_up(sock)
+
+
+def _comes_again(sock: Any, content: bytes) -> bool:
+    while content and (data := _raw.recv(sock, len(content))) and content.startswith(data):
+        content = content[len(data) :]
+    return not content
+
+
+def connect(frame: FrameType, sock: Any, address: Any) -> None:
+    host = address[0] if isinstance(address, tuple) else "localhost"
+    is_plain = sock.type == _socket.SOCK_STREAM and not hasattr(sock, "_sslobj") and id(sock) not in _open
+    if not is_plain or (here.strand and here.strand.loop):
+        return _raw.connect(sock, address)
+    request = Request(replayed(sites.at(frame, "connect", outside.describe(address)), _new_site))
+    if request.is_logged:
+        _open[id(sock)] = _Replay(address, *request.outcome())
+        return None
+    if _may_serve or responses.may_be_helper(str(host)):
+        return _raw.connect(sock, address)
+    outside.save_news()
+    _open[id(sock)] = _Conversation(request)
+    try:
+        return _raw.connect(sock, address)
+    except BlockingIOError:
+        raise
+    except OSError as error:
+        del _open[id(sock)]
+        request.end(outside.raised(error))
+        raise
+
+
+def _new_site() -> int:
+    return site_of(entropy.real_urandom(8))
+
+
+def _of(sock: Any, *, is_followed: bool = True) -> _Conversation | None:
+    conversation = _open.get(id(sock))
+    if conversation and not (is_followed and conversation.thread == threading.get_ident() and Recorder.is_recording()):
+        conversation.give_up(sock)
+        return None
+    return conversation
+
+
+def follow(cls: Any) -> None:
+    def sending(name: str) -> Any:
+        def send(self: Any, data: Any, *args: Any) -> Any:
+            it = _of(self)
+            return it.send(self, name, data, *args) if it else getattr(_raw, name)(self, data, *args)
+
+        return send
+
+    def sendmsg(self: Any, buffers: Any, *args: Any) -> Any:
+        it = _of(self, is_followed=not args)
+        return it.send(self, "send", b"".join(buffers)) if it else _raw.sendmsg(self, buffers, *args)
+
+    def recv(self: Any, size_bytes: int, flags: int = 0, /) -> bytes:
+        it = _of(self, is_followed=not flags & ~_socket.MSG_WAITALL)
+        return it.receive(self, size_bytes, flags) if it else _raw.recv(self, size_bytes, flags)
+
+    def recv_into(self: Any, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+        if id(self) not in _open:
+            return _raw.recv_into(self, buffer, nbytes, flags)
+        with memoryview(buffer) as whole, whole.cast("B") as view:
+            data = recv(self, nbytes or len(view), flags)
+            view[: len(data)] = data
+        return len(data)
+
+    def addressing(name: str) -> Any:
+        return lambda self: it.address(self, name) if (it := _of(self)) else getattr(_raw, name)(self)
+
+    def unfollowed(name: str, real: Any) -> Any:
+        def use(self: Any, *args: Any, **keywords: Any) -> Any:
+            if id(self) in _open:  # asyncio only waits on its number.
+                _of(self, is_followed=name == "fileno" and sys._getframe(1).f_globals.get("__package__") == "asyncio")
+            return real(self, *args, **keywords)
+
+        return use
+
+    def closing(real: Any) -> Any:
+        def close(self: Any) -> None:
+            try:
+                if it := _of(self):
+                    it.close(self)
+            finally:
+                real(self)
+
+        return close
+
+    def listen(self: Any, *args: Any) -> None:
+        _note_server()
+        _raw.listen(self, *args)
+
+    methods = {"sendmsg": sendmsg, "recv": recv, "recv_into": recv_into, "listen": listen}
+    methods["shutdown"] = lambda self, how: it.shut_down(self, how) if (it := _of(self)) else _raw.shutdown(self, how)
+    methods |= {name: sending(name) for name in ("send", "sendall")}
+    methods |= {name: addressing(name) for name in ("getpeername", "getsockname")}
+    methods |= {name: unfollowed(name, getattr(cls, name)) for name in _UNFOLLOWED}
+    methods |= {name: closing(getattr(cls, name)) for name in ("_real_close", "__del__")}
+    for name, method in methods.items():
+        sites.replace(cls, name, method)
+    os.register_at_fork(before=_note_server)
+
+
+def _note_server() -> None:
+    global _may_serve
+    _may_serve = _may_serve or Recorder.is_recording()
