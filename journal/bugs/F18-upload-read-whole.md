@@ -4,11 +4,9 @@
 
 **Cause.** [F12](F12-other-clients.md) knows a request by its body, and took one without `Content-Length` to be short.
 
-**Fix.** It is read ahead as far as 64 MB. A longer one is sent as it comes, and is not logged, like any other of that length.
+**Fix.** It is read ahead as far as 64 MB, and known by those. The rest is sent as it comes, and its checksum is logged with the response. A replay draws as much, and reports a rest that differs.
+An async actor's request is sent by another loop, so its own runs the generator, and hands each piece over. A first fix left the async client out, and logged no long request.
 
-**Test.** `test_httpx_begins_to_send_a_long_body_before_it_has_ended`.
+**Tests.** `test_httpx_begins_to_send_a_long_body_before_it_has_ended`, `test_a_long_body_is_sent_by_httpx_once` and `async_upload_is_read_whole.py`.
 
-**Cost.** None.
-
-**Still open.** The async client reads all of it. An async actor's request is sent by another loop, which cannot run the user's generator.
-`tests/bugs/files/async_upload_is_read_whole.py` shows it.
+**Cost.** A checksum of the whole body.

@@ -724,6 +724,44 @@ def test_httpx_begins_to_send_a_long_body_before_it_has_ended(testbed):
     assert upwell.get(upload.remote()) < 100
 
 
+@pytest.mark.parametrize("sender", ["client", "async client", "async actor"])
+def test_a_long_body_is_sent_by_httpx_once(testbed, sender):
+    def pieces():
+        yield from [b" " * (1 << 20)] * 70
+        yield b"%9d" % random.randrange(1 << 20)
+
+    async def post():
+        import httpx
+
+        async def body():
+            for piece in pieces():
+                yield piece
+
+        async with httpx.AsyncClient() as client:
+            return (await client.post(url, content=body(), headers=headers)).json()
+
+    def work():
+        import httpx
+
+        return httpx.post(url, content=pieces(), headers=headers).json() if sender == "client" else asyncio.run(post())
+
+    @upwell.remote
+    class Uploader:
+        async def upload(self):
+            self.reply = await post()
+
+        async def read(self):
+            return self.reply
+
+    (url, posts), headers = serve(), {"Content-Length": str((70 << 20) + 9)}
+    if sender == "async actor":
+        uploader = Uploader.remote()
+        upwell.get(uploader.upload.remote())
+        testbed.kill_node_of("Uploader")
+    assert (upwell.get(uploader.read.remote()) if sender == "async actor" else once(testbed, work)) == {"number": 0}
+    assert len(posts) == 1
+
+
 def test_a_piece_that_has_changed_a_file_and_then_failed_is_not_run_again(testbed, folder):
     def work():
         command = f"echo once >> {folder}/lines; exit 3"

@@ -1,5 +1,5 @@
-# Bug F18: open.
-"""A task posts 100 MB from a generator by httpx's async client, which reads all of it into memory before it connects.
+# Bug F18: fixed.
+"""A task posts 100 MB from a generator by httpx's async client, which read all of it into memory before it connected.
 Right: no more than 65 MB are read ahead."""
 
 from harness import *

@@ -6,6 +6,7 @@ A response is logged whole, once it has been read. One that was half read at the
 from __future__ import annotations
 
 import contextlib
+import functools
 import socket
 import sys
 import types
@@ -15,13 +16,14 @@ from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import process
-from upwell._recording import site_of, unrecorded
+from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import branches, outside, relay, responses, sites
 from upwell._worker.inputs.outside import Request
 
 _EXTENSIONS = "http_version", "reason_phrase"
 _IS_STREAMED = "upwell_is_streamed"
+_AHEAD = responses.MAX_BODY_BYTES + 1, 0, False
 
 
 def install() -> None:
@@ -31,11 +33,16 @@ def install() -> None:
 
 
 class _Exchange:
-    def __init__(self, frame: Any, method: str, url: object, headers: object, body: bytes) -> None:
+    def __init__(
+        self, frame: Any, method: str, url: object, headers: object, checksum: int, rest: _Upload | None = None
+    ) -> None:
         """Headers may hold a secret that is not recorded, so only a request that can be repeated is known by them."""
         self._is_change, self._branch = method not in responses.SAFE_METHODS, Recorder.branch()
-        what = method, str(url), zlib.crc32(body), self._is_change or headers
-        self._request: Request | None = frame and Request(site_of(sites.at(frame, "http"), what))
+        what = method, str(url), checksum, self._is_change or headers
+        self._site, self._rest = site_of(sites.at(frame, "http"), what), rest
+        self._request: Request | None = frame and Request(self._site)
+        self.sent: Any = None
+        """How far the earlier attempt got with a long body."""
         self.past: tuple[Any, list[bytes]] | None = None
         """The head of the response, and the pieces of its body."""
         self.head: Any = None
@@ -44,6 +51,7 @@ class _Exchange:
         self.error: Exception | None = None
         """Of the earlier attempt."""
         if self._request and self._request.is_logged:
+            (self.sent,) = (rest and recall(self._site ^ 1)) or (None,)
             try:
                 self.past = self._request.outcome()
             except Exception as error:
@@ -75,6 +83,8 @@ class _Exchange:
     def _end(self, entry: Any) -> None:
         def log(request: Request) -> None:
             if Recorder.is_recording():
+                if self._rest:
+                    record(self._site ^ 1, self._rest.state())
                 request.end(entry)
                 outside.touch(self._size_bytes) if entry else outside.touch_unrecorded()
                 if self._is_change:
@@ -104,31 +114,104 @@ def _unrecorded(awaitable: Any) -> Generator[Any, Any, Any]:
 
 def _is_logged(host: str, headers: Any) -> bool:
     """A child of this process is started again, and must be sent the same."""
-    is_large = int(headers.get("Content-Length", 0)) > responses.MAX_BODY_BYTES
-    return not is_large and "Upgrade" not in headers and not responses.may_be_helper(host)
+    return "Upgrade" not in headers and not responses.may_be_helper(host)
 
 
 class _Upload:
-    """A body of unknown length. It is read ahead only as far as one that is logged may be long."""
+    """A body that comes in pieces. It is known by its first 64 MB, which are read ahead, and the rest is checked."""
 
     def __init__(self, stream: Any) -> None:
-        self._stream, self._size_bytes = stream, 0
-        self._pieces: list[bytes] = []
+        self._stream, self._size_bytes, self._checksum = stream, 0, 0
+        self._ahead: list[bytes] = []
+        self.has_ended = False
 
-    def _fits(self, piece: bytes) -> bool:
-        self._pieces.append(bytes(piece))
-        self._size_bytes += len(piece)
-        return self._size_bytes <= responses.MAX_BODY_BYTES
+    def state(self) -> tuple[int, int, bool]:
+        return self._size_bytes, self._checksum, self.has_ended
 
-    def read(self) -> bool:
-        """Returns whether that was all of it."""
+    def _count(self, piece: bytes | None) -> bytes:
+        self.has_ended, piece = piece is None, bytes(piece or b"")
+        self._size_bytes, self._checksum = self._size_bytes + len(piece), zlib.crc32(piece, self._checksum)
+        return piece
+
+    def _is_short_of(self, state: tuple[int, int, bool]) -> bool:
+        return not self.has_ended and (state[2] or self._size_bytes < state[0])
+
+    def read_ahead(self) -> None:
         self._stream = iter(self._stream)
-        return all(map(self._fits, self._stream))
+        while self._is_short_of(_AHEAD):
+            self._ahead.append(self._count(next(self._stream, None)))
+
+    async def read_ahead_async(self) -> None:
+        self._stream = aiter(self._stream)
+        while self._is_short_of(_AHEAD):
+            self._ahead.append(self._count(await anext(self._stream, None)))
+
+    def take_ahead(self) -> bytes:
+        ahead, self._ahead = self._ahead, []
+        return b"".join(ahead)
 
     def __iter__(self) -> Iterator[bytes]:
-        yield from self._pieces
-        self._pieces = []
-        yield from self._stream
+        """The client draws on this unrecorded, and what it runs is the user's."""
+        yield self.take_ahead()
+        while not self.has_ended:
+            was_paused = Recorder.set_paused(False)
+            try:
+                piece = next(self._stream, None)
+            finally:
+                Recorder.set_paused(was_paused)
+            yield self._count(piece)
+
+    async def feed(self, send: Callable[[AsyncIterator[bytes]], Any]) -> Any:
+        """Awaits `send`, which may be on another loop. The body's own code runs on this one."""
+        import asyncio
+
+        queue: asyncio.Queue[bytes | None] = asyncio.Queue()
+        sending: list[Any] = []
+
+        async def pieces() -> AsyncIterator[bytes]:
+            while (piece := await queue.get()) is not None:
+                yield piece
+                queue.task_done()
+
+        async def offer(piece: bytes | None) -> bool:
+            queue.put_nowait(piece)
+            sending[:] = sending or [asyncio.Task(run())]
+            await asyncio.wait([taken := asyncio.Task(queue.join()), *sending], return_when=asyncio.FIRST_COMPLETED)
+            taken.cancel()
+            return not sending[0].done()
+
+        async def run() -> Any:
+            return await _unrecorded(send(pieces()))
+
+        try:
+            piece = self.take_ahead()
+            while await _live(functools.partial(offer, piece)) and not self.has_ended:
+                piece = self._count(await anext(self._stream, None))
+            await _live(functools.partial(offer, None))
+            return await _live(lambda: sending[0])
+        finally:
+            for task in sending:
+                with unrecorded():
+                    task.get_loop().call_soon_threadsafe(task.cancel)
+
+    def skip(self, past: tuple[int, int, bool]) -> None:
+        """A replay draws as much as was sent."""
+        while self._is_short_of(past):
+            self._count(next(self._stream, None))
+        self._check(past)
+
+    async def skip_async(self, past: tuple[int, int, bool]) -> None:
+        """It wakes its loop as often as `feed` did, but for the response."""
+        while self._is_short_of(past):
+            await _live(None)
+            self._count(await anext(self._stream, None))
+        await _live(None)
+        await _live(None)
+        self._check(past)
+
+    def _check(self, past: tuple[int, int, bool]) -> None:
+        if self.state() != past:
+            outside.report_change("the end of a long upload")
 
 
 def _is_on_actors_loop() -> bool:
@@ -216,11 +299,31 @@ def _adapt_httpx(httpx: Any) -> None:
             self._exchange.end()
             await _live(self._live and self._live.aclose)
 
-    class Upload(_Upload, httpx.SyncByteStream):  # type: ignore[misc]
-        pass
+    class Body(httpx.SyncByteStream, httpx.AsyncByteStream):  # type: ignore[misc]
+        def __init__(self, pieces: Any) -> None:
+            self._pieces = pieces
 
-    def begin(frame: Any, request: Any) -> _Exchange:
-        return _Exchange(frame, request.method, request.url, request.headers.raw, request.content)
+        def __iter__(self) -> Iterator[bytes]:
+            yield from self._pieces
+
+        def __aiter__(self) -> Any:
+            return self._pieces
+
+    @contextlib.contextmanager
+    def body_as(request: Any, pieces: Any) -> Iterator[None]:
+        own = request.stream
+        request.stream = Body(pieces) if pieces else own
+        try:
+            yield
+        finally:
+            request.stream = own  # A redirection sends it again.
+
+    def begin(frame: Any, request: Any, upload: _Upload) -> _Exchange:
+        if upload.has_ended:
+            request.stream = httpx.ByteStream(upload.take_ahead())
+            request.read()
+        rest = None if upload.has_ended else upload
+        return _Exchange(frame, request.method, request.url, request.headers.raw, upload.state()[1], rest)
 
     def respond(exchange: _Exchange, live: Any = None) -> Any:
         if exchange.error:
@@ -235,23 +338,18 @@ def _adapt_httpx(httpx: Any) -> None:
     def handle(self: Any, request: Any) -> Any:
         if not (asker := outside.asker()) or not _is_logged(request.url.host, request.headers):
             return real(self, request)
-        if "Transfer-Encoding" in request.headers and not isinstance(body := request.stream, httpx.ByteStream):
-            request.stream = Upload(body)
-            if not request.stream.read():
-                try:
-                    return real(self, request)
-                finally:
-                    request.stream = body  # A redirection sends it again.
-        request.read()
-        if (exchange := begin(asker[0], request)).past or exchange.error:
+        (upload := _Upload(request.stream)).read_ahead()
+        if (exchange := begin(asker[0], request, upload)).past or exchange.error:
+            upload.skip(exchange.sent or upload.state())
             return respond(exchange)
-        with exchange.failing(), unrecorded():
+        with exchange.failing(), unrecorded(), body_as(request, None if upload.has_ended else upload):
             return respond(exchange, real(self, request))
 
     async def handle_async(self: Any, request: Any) -> Any:
-        async def fetch() -> Any:
+        async def fetch(body: Any = None) -> Any:
             """Unless its user wants a stream, the body comes with the head, so no replay meets half of it."""
-            response = await real_async(self, request)
+            with body_as(request, body):
+                response = await real_async(self, request)
             if request.extensions.get(_IS_STREAMED) is False:
                 async with contextlib.aclosing(response.stream) as pieces:
                     response.stream = httpx.ByteStream(b"".join([piece async for piece in pieces]))
@@ -260,12 +358,14 @@ def _adapt_httpx(httpx: Any) -> None:
         asker = outside.asker() if _is_logged(request.url.host, request.headers) else None
         if not asker and not _is_on_actors_loop():
             return await real_async(self, request)
-        await request.aread()
-        exchange = begin(asker and asker[0], request)
+        await (upload := _Upload(request.stream)).read_ahead_async()
+        exchange = begin(asker and asker[0], request, upload)
         if exchange.past or exchange.error:
+            if exchange.sent:
+                await upload.skip_async(exchange.sent)
             return respond(exchange, await _live(None))
         with exchange.failing():
-            return respond(exchange, await _live(fetch))
+            return respond(exchange, await (_live(fetch) if upload.has_ended else upload.feed(fetch)))
 
     async def send(self: Any, request: Any, *, real: Any = httpx.AsyncClient.send, **options: Any) -> Any:
         request.extensions[_IS_STREAMED] = bool(options.get("stream"))
@@ -324,8 +424,8 @@ def _adapt_aiohttp(aiohttp: Any) -> None:
         if not (asker := outside.asker()) or not _is_logged(req.url.host, req.headers):
             return await real(self, req, *args, **keywords)
         body = getattr(req.body, "_value", req.body)
-        headers = list(req.headers.items())
-        exchange = _Exchange(asker[0], req.method, req.url, headers, body if isinstance(body, bytes) else b"")
+        headers, checksum = list(req.headers.items()), zlib.crc32(body if isinstance(body, bytes) else b"")
+        exchange = _Exchange(asker[0], req.method, req.url, headers, checksum)
         if exchange.error:
             raise exchange.error
         if exchange.past:
