@@ -527,6 +527,25 @@ def test_requests_by_httpx_and_aiohttp_are_sent_once(testbed):
     assert [posts[reply["number"]] for reply in once(testbed, work)] == sorted(posts) == list("abcdef")
 
 
+def test_a_request_by_aiohttp_is_sent_once_though_its_body_is_left_unread(testbed):
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            posts.append(self.path)
+            self.wfile.write(b"HTTP/1.1 201 Created\r\nContent-Length: 10\r\n\r\nhalf")
+            self.rfile.read()
+
+    async def post():
+        import aiohttp
+
+        async with aiohttp.ClientSession() as session, session.post(url) as response:
+            return response.status, await response.content.readexactly(4)
+
+    posts, server = [], http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    url = f"http://127.0.0.1:{server.server_port}"
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    assert (once(testbed, lambda: asyncio.run(post())), posts) == ((201, b"half"), ["/"])
+
+
 def test_mujoco_is_given_the_model_that_it_read(testbed, folder):
     def work():
         import mujoco

@@ -391,8 +391,8 @@ def _adapt_aiohttp(aiohttp: Any) -> None:
     real = aiohttp.BaseConnector.connect
 
     class Server(asyncio.Protocol):
-        def __init__(self, pieces: list[bytes]) -> None:
-            self._pieces = pieces
+        def __init__(self, was_left: bool, pieces: list[bytes]) -> None:
+            self._was_left, self._pieces = was_left, pieces
 
         def connection_made(self, transport: Any) -> None:
             self._transport = transport
@@ -401,11 +401,12 @@ def _adapt_aiohttp(aiohttp: Any) -> None:
             if pieces := self._pieces:
                 self._pieces = []
                 self._transport.write(b"".join(pieces))
-                self._transport.write_eof()
+                if not self._was_left:
+                    self._transport.write_eof()
 
-    async def connect_again(connector: Any, request: Any, pieces: list[bytes]) -> Any:
+    async def connect_again(connector: Any, request: Any, past: Any) -> Any:
         loop, (ours, theirs) = asyncio.get_running_loop(), socket.socketpair()
-        await loop.create_connection(lambda: Server(pieces), sock=theirs)
+        await loop.create_connection(lambda: Server(*past), sock=theirs)
         _, protocol = await loop.create_connection(connector._factory, sock=ours)
         protocol.force_close()
         return aiohttp.connector.Connection(connector, request.connection_key, protocol, loop)
@@ -429,14 +430,17 @@ def _adapt_aiohttp(aiohttp: Any) -> None:
         if exchange.error:
             raise exchange.error
         if exchange.past:
-            return await _unrecorded(connect_again(self, req, exchange.past[1]))
+            return await _unrecorded(connect_again(self, req, exchange.past))
         with exchange.failing():
             connection = await _unrecorded(real(self, req, *args, **keywords))
         protocol = connection.protocol
 
         def end() -> None:
+            """Its user may leave the rest of the body unread, and then a replay needs none of that."""
             vars(protocol).pop("data_received", None)
-            exchange.end(is_whole=protocol._payload is not None and protocol._payload.is_eof())
+            body = protocol._payload
+            exchange.head = was_left = bool(body and not body.is_eof() and protocol.is_connected())
+            exchange.end(is_whole=body is not None and (body.is_eof() or was_left))
 
         protocol._payload = None  # That of the last response.
         protocol.data_received = lambda data: type(protocol).data_received(protocol, exchange.add(data))
