@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from upwell import _environments, _labels
+from upwell._as_ray import calling_module
 from upwell._code import name_of
 from upwell._labels import Constraint
 from upwell._process import Attachment, Membership, attached, process
@@ -82,6 +83,9 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
     group, bundle = _seat(strategy, program.group)
     if group:
         _check_fit(label, resources, group, bundle)
+    if _labels.HEAD_RESOURCE in resources and calling_module().startswith("ray."):
+        # Its libraries mean a node that lasts as long as the cluster, and here none does.
+        resources = {name: amount for name, amount in resources.items() if name != _labels.HEAD_RESOURCE}
     resources, required = _labels.split_off_nodes(resources)
     if "accelerator_type" in options and not group:
         resources[f"accelerator_type:{options['accelerator_type']}"] = _ACCELERATOR_SHARE

@@ -30,10 +30,14 @@ def has_own_recovery(cls: type) -> bool:
 
 def is_library_calling() -> bool:
     """Whether it was such a library's own code that called us. It looks after no actor that it did not make."""
+    return _is_of_library(calling_module())
+
+
+def calling_module() -> str:
     frame = sys._getframe()
     while frame.f_back and str(frame.f_globals.get("__name__")).startswith("upwell."):
         frame = frame.f_back
-    return _is_of_library(frame.f_globals.get("__name__"))
+    return str(frame.f_globals.get("__name__"))
 
 
 def _is_of_library(module: object) -> bool:
