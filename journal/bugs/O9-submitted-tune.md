@@ -13,16 +13,21 @@ At first that was done for `Tuner.fit` too, so the calls before it were made twi
 
 The run's callbacks may write to a file that the script has open. A first try at replaying such a script overwrote that, since its place
 in the file took no account of it. A replay now cuts the file back to where the run began, and writes the rest anew. If an earlier attempt
-closed the file, it is left alone.
+closed the file, it is left alone. So is one that is being changed in place, or whose descriptor has been given out.
 
-Tests: the `submitted_tune_*.py` in `tests/bugs/commands`, and two in `tests/ray_libraries/test_other_libraries.py`.
+**Threads, `tune.run` and Train** were started afresh too, and repeated their earlier calls. To a script's other threads, a run is now one wait of
+the thread that makes it. `tune.run` is resumed as `Tuner.fit` is. Train goes on from the checkpoints under its name, which a replay has from its
+recorded clock, and its result is logged so that a run that had ended is not made again.
+
+That showed another bug. Train puts two of its actors on the head node, which here was the cluster's first. Once that had died, every run of Train hung.
+What Ray's libraries ask to have on the head node now goes anywhere.
+
+Tests: the `submitted_*tune*.py` and `submitted_train_script_repeats_calls.py` in `tests/bugs/commands`, and two in `tests/ray_libraries/test_other_libraries.py`.
 
 Cost: a search that had ended is loaded again by each replay, and its callbacks do not hear of its trials again. So a file that is
-cut back lacks what they wrote of those. `tune.run`, and a run of Train that has no name, start from the beginning.
+cut back lacks what they wrote of those. `tune.run` starts from the beginning if it is given an `Experiment`.
 
 ## Still open
 
-A script that is started afresh does again what it did before its run, calls included. That is so for `tune.run` and Train, and for a
-script that has threads of its own, or a file that cannot be cut back, when it calls `Tuner.fit`:
-`tests/bugs/commands/submitted_tune_script_with_thread_repeats_calls.py`. That is a file which is being changed in place, or whose
-descriptor has been given out. The threads' turns are recorded among the run's own waits, which a replay does not repeat.
+A script is still started afresh, and does again what it did before, if its run is in a thread that a library started, as `ThreadPool` does:
+`tests/bugs/commands/submitted_tune_script_searches_in_a_thread.py`. That thread would have to leave the history, as the main one does.

@@ -30,7 +30,7 @@ from upwell._script_output import Output
 from upwell.util.placement_group import _remove_libraries_groups
 
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    from collections.abc import Callable
 
     from upwell._native import ObjectRef, Run
 
@@ -43,7 +43,8 @@ _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
 _UNREPLAYABLE = site_of(__name__, "unreplayable")
 _OUTSIDE = site_of(__name__, "outside")
-_RESUMED = "The script has lost its process. Its search goes on from its checkpoints, as after Tuner.restore()."
+_RESULT = site_of(__name__, "result")
+_RESUMED = "The script has lost its process. Its run goes on from its checkpoints, as after Tuner.restore()."
 
 
 def submit(path: str, source: str, argv: list[str], brief_lives: int = 0) -> ObjectRef[Any]:
@@ -114,37 +115,44 @@ class Script:
         gc.unfreeze()
         self.end(status, is_orderly=True)
 
-    @contextlib.contextmanager
-    def outside_history(self) -> Iterator[None]:
-        """For a run of Tune, which has its own recovery. A replay does it live, and then goes on replaying.
-
-        It has no effect if the script has threads of its own, or is changing a file in a way that it cannot take back.
-        Their turns, and its place in that file, would depend on what the run did.
-        """
+    def outside_history(self, work: Callable[[], Any], *, logs_result: bool = False) -> Any:
+        """For a run of Tune or Train, which has its own recovery. A replay does it live, then goes on replaying."""
         # `upwell submit` has no use for a worker's modules.
         from upwell._worker.checkpoints.contents import NO_STEP
         from upwell._worker.inputs.handles import placed_writers
+        from upwell._worker.inputs.outside import Request, save
+        from upwell._worker.overlap.spawning import without_turns
 
-        assert process.actor is not None
-        run, performer, past = thread.run, Performer(self._session), recall(_OUTSIDE)
-        writers = placed_writers()
-        is_possible = not process.actor.background and all(each.can_rewind() for each in writers)
-        if run is None or not (past[0] if past else record(_OUTSIDE, is_possible)):
-            yield
-            return
-        for writer in writers if past else ():
-            writer.rewind()  # The run's callbacks may write to it.
+        if (run := thread.run) is None:
+            return work()
+        performer = Performer(self._session)
+        if not (past := recall(_OUTSIDE)):
+            record(_OUTSIDE, True)
+        ending = Request(replayed(_RESULT, lambda: site_of(os.urandom(8)))) if logs_result else None
+        for writer in placed_writers() if past else ():
+            if writer.can_rewind():
+                writer.rewind()  # The run's callbacks may write to it.
         upwell.put(None)  # That goes to the log with it, as do the inputs that have led here.
-        thread.run = None  # So no savepoint is taken meanwhile.
-        performer.act_for(NO_STEP)
-        try:
-            if past:
-                self._session.warn_once(self.driver, "resumed", _RESUMED)
-                _remove_libraries_groups()
-            yield
-        finally:
-            performer.act_for(run.id)
-            thread.run = run
+
+        def work_for_no_step() -> Any:
+            thread.run = None  # So no savepoint is taken meanwhile.
+            performer.act_for(NO_STEP)
+            try:
+                if past:
+                    self._session.warn_once(self.driver, "resumed", _RESUMED)
+                    _remove_libraries_groups()
+                return work()
+            finally:
+                performer.act_for(run.id)
+                thread.run = run
+
+        if ending and ending.is_logged:
+            return without_turns(ending.outcome)
+        result = without_turns(work_for_no_step)
+        if ending:
+            ending.end(result)
+            save()
+        return result
 
     def note_unreplayable(self) -> None:
         """So that a later attempt need not run as far as this to find that out."""

@@ -121,10 +121,11 @@ def test_a_trial_that_asks_for_more_than_it_reserved_is_told_so(tmp_path):
     run(source, tmp_path)
 
 
-@pytest.mark.parametrize("mode", ["w", "r+"], ids=["replayed", "started afresh"])
-def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_cluster, tmp_path, mode):
+@pytest.mark.parametrize("fit", ["tuner.fit()", "ThreadPool(1).apply(tuner.fit)"], ids=["replayed", "in a thread"])
+def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_cluster, tmp_path, fit):
     source = f"""
         import os
+        from multiprocessing.pool import ThreadPool
 
         from ray import tune
 
@@ -132,11 +133,11 @@ def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_
             def on_trial_result(self, **_info):
                 os.kill(os.getpid(), 9)
 
-        log = open({str(tmp_path / "log")!r}, {mode!r})
+        log = open({str(tmp_path / "log")!r}, "w")
         settings = tune.RunConfig(storage_path={str(tmp_path)!r}, callbacks=[Crash()])
-        tune.Tuner(lambda config: {{"score": 1}}, run_config=settings).fit()
+        tuner = tune.Tuner(lambda config: {{"score": 1}}, run_config=settings)
+        {fit}
     """
-    (tmp_path / "log").touch()
     (tmp_path / "search.py").write_text(textwrap.dedent(source))
     with mock.patch.dict(os.environ, variables(VERSION) | {"RAY_TMPDIR": str(tmp_path)}):
         own_cluster.up(1, 2)

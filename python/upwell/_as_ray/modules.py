@@ -102,7 +102,11 @@ class _Library(SourceFileLoader):
             # Tune imports Data, so that must succeed. But Data would run with its backpressure off, and free nothing.
             module.Dataset.__init__ = _refuse_data
         elif self.name == "ray.tune.impl.tuner_internal":
-            resuming.install(module.TunerInternal)
+            resuming.adapt_tuner(module.TunerInternal)
+        elif self.name == "ray.tune.tune":
+            vars(module).update(run=resuming.adapted_run(module.run))
+        elif self.name == "ray.train.v2.api.data_parallel_trainer":
+            resuming.adapt_trainer(module.DataParallelTrainer)
 
 
 def _refuse_data(*_args: Any, **_keywords: Any) -> NoReturn:

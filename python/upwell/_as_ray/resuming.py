@@ -1,4 +1,4 @@
-"""Has a submitted script that is run again go on with the runs of Tune that it had begun.
+"""Has a submitted script that is run again go on with the runs of Tune and Train that it had begun.
 
 A job lists its runs in one file in their storage. A run that some other job left under the same name is not resumed.
 """
@@ -11,6 +11,7 @@ import hashlib
 import importlib
 import json
 import re
+import sys
 from typing import Any
 
 from upwell._process import process
@@ -22,49 +23,86 @@ _STATE_PREFIX = "experiment_state-"
 _begun: collections.Counter[str] = collections.Counter()
 
 
-def install(tuner_class: Any) -> None:
+def adapt_tuner(tuner_class: Any) -> None:
     fit_for_real = tuner_class.fit
+
+    def resume(tuner: Any) -> Any:
+        settings, tune = tuner._run_config, importlib.import_module("ray.tune")
+        place = settings.storage_path, settings.storage_filesystem
+        if not tuner._is_restored and (
+            name := _find_or_list(settings.name, tuner.trainable, tuner.param_space, *place)
+        ):
+            settings.name, tuner._resume_config, tuner._is_restored = name, tune.ResumeConfig(), True
+        return fit_for_real(tuner)
 
     @functools.wraps(fit_for_real)
     def fit(tuner: Any) -> Any:
-        if not (script := process.script):
-            return fit_for_real(tuner)
-        with script.outside_history():
-            if not tuner._is_restored:
-                _resume_or_list(tuner, script.driver)
-            return fit_for_real(tuner)
+        return process.script.outside_history(lambda: resume(tuner)) if process.script else fit_for_real(tuner)
 
     tuner_class.fit = fit
 
 
-def _resume_or_list(tuner: Any, driver: str) -> None:
-    arrow, tune = importlib.import_module("pyarrow.fs"), importlib.import_module("ray.tune")
-    settings = tuner._run_config
-    find = importlib.import_module("ray.train._internal.storage").get_fs_and_path
-    storage, folder = find(settings.storage_path, settings.storage_filesystem)
+def adapted_run(run_for_real: Any) -> Any:
+    def resume(trainable: Any, options: dict[str, Any]) -> Any:
+        tune, storage = map(importlib.import_module, ("ray.tune", "ray.train._internal.storage"))
+        is_plain = not isinstance(trainable, tune.Experiment | list) and not options.get("resume")
+        if is_plain and not options.get("resume_config"):
+            name = options.get("name") or storage.StorageContext.get_experiment_dir_name(trainable)
+            path = options.get("storage_path") or importlib.import_module("ray.train.constants").DEFAULT_STORAGE_PATH
+            begun = _find_or_list(name, trainable, options.get("config"), path, options.get("storage_filesystem"))
+            options.update(name=begun or name, resume_config=tune.ResumeConfig() if begun else None)
+        return run_for_real(trainable, **options)
+
+    @functools.wraps(run_for_real)
+    def run(run_or_experiment: Any, **options: Any) -> Any:
+        if not process.script or sys._getframe(1).f_globals.get("__name__") == "ray.tune.impl.tuner_internal":
+            return run_for_real(run_or_experiment, **options)
+        return process.script.outside_history(lambda: resume(run_or_experiment, options))
+
+    return run
+
+
+def adapt_trainer(trainer_class: Any) -> None:
+    """A run goes on from the checkpoints under its name. One that has ended would train again, so it is logged."""
+    fit_for_real = trainer_class.fit
+
+    @functools.wraps(fit_for_real)
+    def fit(trainer: Any) -> Any:
+        work = functools.partial(fit_for_real, trainer)
+        return process.script.outside_history(work, logs_result=True) if process.script else work()
+
+    trainer_class.fit = fit
+
+
+def _find_or_list(name: str, trainable: Any, space: Any, storage_path: Any, filesystem: Any) -> str | None:
+    """The name under which this job has begun that run, if it has."""
+    assert process.script
+    arrow, find = importlib.import_module("pyarrow.fs"), importlib.import_module("ray.train._internal.storage")
+    storage, folder = find.get_fs_and_path(storage_path, filesystem)
 
     def states_of(name: str) -> list[str]:
         files = storage.get_file_info(arrow.FileSelector(f"{folder}/{name}", allow_not_found=True))
         return [file.base_name for file in files if file.base_name.startswith(_STATE_PREFIX)]
 
-    path, key = f"{folder}/.upwell-{driver}", _key_of(tuner)
+    path, key = f"{folder}/.upwell-{process.script.driver}", _key_of(name, trainable, space)
     try:
         with storage.open_input_stream(path) as file:
             runs = json.loads(file.read())
     except (FileNotFoundError, ValueError):
         runs = {}
-    for name, (owner, earlier_states) in runs.items():
-        if owner == key and set(states_of(name)) - set(earlier_states):
-            settings.name, tuner._resume_config, tuner._is_restored = name, tune.ResumeConfig(), True
-            return
-    runs[settings.name] = key, states_of(settings.name)
+    for begun, (owner, earlier_states) in runs.items():
+        if owner == key and set(states_of(begun)) - set(earlier_states):
+            return str(begun)
+    runs[name] = key, states_of(name)
+    storage.create_dir(folder)
     with storage.open_output_stream(path) as file:
         file.write(json.dumps(runs).encode())
+    return None
 
 
-def _key_of(tuner: Any) -> str:
+def _key_of(*description: Any) -> str:
     """The same for the same run in each start of the script, even if that leaves others out."""
-    described = _PASSING.sub("", repr((tuner._run_config.name, tuner.trainable, tuner.param_space)))
+    described = _PASSING.sub("", repr(description))
     digest = hashlib.sha256(described.encode(errors="replace")).hexdigest()
     _begun[digest] += 1
     return f"{digest}-{_begun[digest]}"

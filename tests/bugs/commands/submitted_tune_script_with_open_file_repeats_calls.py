@@ -1,6 +1,6 @@
 # Bug O9: fixed.
-"""A submitted script charges an account, and runs a search while it has a file open for writing. Its node dies then, so
-it is started afresh, and charges again. The account should be charged once. Needs Ray's libraries."""
+"""A submitted script charges an account, and runs a search while it has files open for writing. Its node dies then. It
+was started afresh, and charged again. The account should be charged once. Needs Ray's libraries."""
 
 from _tools import *
 
@@ -28,7 +28,8 @@ SEARCH = """
     account = Account.options(name="account", namespace="team", lifetime="detached", get_if_exists=True).remote()
     ray.get(account.charge.remote(10))
     settings = tune.RunConfig(storage_path=folder, failure_config=tune.FailureConfig(3))
-    with open(f"{folder}/report.txt", "w") as report:
+    open(f"{folder}/notes.txt", "w").close()
+    with open(f"{folder}/report.txt", "w") as report, open(f"{folder}/notes.txt", "r+"):
         print(tune.Tuner(objective, run_config=settings).fit(), file=report)
     print("charged", ray.get(account.charge.remote(0)))
 """

@@ -1,6 +1,6 @@
-# Bug O9: open.
-"""A submitted script charges an account, and runs a search while it has a thread of its own. Its node dies then, so
-it is started afresh, and charges again. The account should be charged once. Needs Ray's libraries."""
+# Bug O9: fixed.
+"""A submitted script charges an account, and runs a search while it has a thread of its own. Its node dies then. It
+was started afresh, and charged again. The account should be charged once. Needs Ray's libraries."""
 
 from _tools import *
 

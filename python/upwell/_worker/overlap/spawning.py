@@ -119,6 +119,25 @@ def _label_of(thread: Any) -> str:
     return f"its thread {getattr(function, '__name__', thread.name)}"
 
 
+def without_turns(work: Callable[[], Any]) -> Any:
+    """To the other strands it is one wait of this one's, whatever it does."""
+    if not (strand := here.strand):
+        return work()
+
+    def work_as_no_strand() -> Any:
+        here.strand = None
+        try:
+            return work()
+        finally:
+            here.strand = strand
+
+    strand.reach()
+    try:
+        return strand.step_out(work_as_no_strand)
+    finally:
+        strand.go_on()
+
+
 def leave_turns() -> None:
     if here.strand:
         here.strand.trap.clear()
