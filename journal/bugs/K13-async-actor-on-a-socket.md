@@ -11,11 +11,11 @@ first answers are dropped if they are the old ones. An idle HTTP connection is h
 **Tests.** `async_actor_talks_on_a_socket.py`, `async_actor_posts_by_aiohttp_twice.py`, `test_an_async_actor_keeps_its_aiohttp_session_and_posts_once` and
 `test_an_async_actors_open_stream_goes_on_only_if_it_is_given_the_same_answers`.
 
-**Cost.** Two hops between threads for each answer, and up to two saves for a conversation that is not a `GET`. What is received stays in the record until a checkpoint, up to 256 MB.
+**Cost.** Two hops between threads for each answer, and up to two saves for a conversation that is not a `GET`. What is received stays in the record until a checkpoint, up to 64 MB. With 256 MB, large downloads took each node from 30 MB of memory to 640.
 
 ## Still open
 
 An open conversation whose answers differ the second time raises `ConnectionResetError`, though the actor lives. [F12](F12-other-clients.md) says why no engine can resume one.
 
 These are not recorded, so a replay talks again, and is ended if it differs: a server in the actor, a connection to the actor's own child, datagrams, `loop.sock_recv`, a thread's blocking socket, and what is
-received beyond 256 MB between two checkpoints. The actor is warned. TLS that a library does by itself above the transport, as anyio's, has other keys in a replay.
+received beyond 64 MB between two checkpoints. The actor is warned. TLS that a library does by itself above the transport, as anyio's, has other keys in a replay.

@@ -33,8 +33,8 @@ _raw = _socket.socket
 
 _open: dict[int, _Conversation] = {}
 """By the `id` of the socket."""
-_may_serve = False
-"""The other end may be this process, or a fork of it. That is started again, and must be sent the same."""
+_serves = False
+"""A step has listened, or forked."""
 
 
 class _Answer(NamedTuple):
@@ -199,7 +199,7 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     if request.is_logged:
         _open[id(sock)] = _Replay(address, *request.outcome())
         return None
-    if _may_serve or responses.may_be_helper(str(host)):
+    if may_die_too(str(host)):
         return _raw.connect(sock, address)
     outside.save_news()
     _open[id(sock)] = _Conversation(request)
@@ -211,6 +211,11 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
         del _open[id(sock)]
         request.end(outside.raised(error))
         raise
+
+
+def may_die_too(host: str) -> bool:
+    """Whether the other end may be this process, or its child. That is started again, and must be sent the same."""
+    return _serves or responses.may_be_helper(host)
 
 
 def _new_site() -> int:
@@ -286,5 +291,5 @@ def follow(cls: Any) -> None:
 
 
 def _note_server() -> None:
-    global _may_serve
-    _may_serve = _may_serve or Recorder.is_recording()
+    global _serves
+    _serves = _serves or Recorder.is_recording()

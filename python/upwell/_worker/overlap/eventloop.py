@@ -10,7 +10,7 @@ from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import process
-from upwell._worker.inputs import maps, relay, responses
+from upwell._worker.inputs import conversations, maps, relay
 from upwell._worker.overlap.calls import Call
 from upwell._worker.overlap.mail import Mailbox
 from upwell._worker.overlap.spawning import here
@@ -116,10 +116,10 @@ class Loop(asyncio.SelectorEventLoop):
         return handle
 
     def records(self, host: str) -> bool:
-        """Whether a connection to it is recorded. A server in this actor, or in its child, must be sent the same."""
-        if not self.strand.turns.is_recorded or not Recorder.is_recording() or self.mailbox.has_files():
+        """Whether a connection to it is recorded."""
+        if not self.strand.turns.is_recorded or not Recorder.is_recording():
             return False
-        return not self._as_before(responses.may_be_helper(host))
+        return not self._as_before(conversations.may_die_too(host))
 
     async def create_connection(self, protocol_factory: Any, host: Any = None, port: Any = None, **options: Any) -> Any:
         sock = options.get("sock")

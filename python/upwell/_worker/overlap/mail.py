@@ -47,10 +47,7 @@ class Mailbox(selectors.DefaultSelector):
         self._is_awaited = False
 
     def __bool__(self) -> bool:
-        return bool(self._calls or self._callbacks or self.connections.open or self.has_files())
-
-    def has_files(self) -> bool:
-        return len(self.get_map()) > 1
+        return bool(self._calls or self._callbacks or self.connections.open or len(self.get_map()) > 1)
 
     def post_call(self, name: bytes, handle: asyncio.Handle) -> bool:
         """Returns whether the loop must be woken."""

@@ -22,7 +22,7 @@ from upwell._worker.overlap.wires import Dial, Wire
 if TYPE_CHECKING:
     from upwell._worker.overlap.eventloop import Loop
 
-_MAX_RECORD_BYTES = 256 << 20
+_MAX_RECORD_BYTES = 64 << 20
 """What is received is left out once the record since the last checkpoint is this long."""
 _HANG_UP_S = 1.0
 _MAX_QUIET_ROUNDS = 64
@@ -72,7 +72,7 @@ class Connections:
                 continue
             transport.deliver(kind, detail)
             if kind == "data" and turns.script.recorded_bytes > _MAX_RECORD_BYTES:
-                turns.warn_of_conversation("over 256 MB from sockets")
+                turns.warn_of_conversation("over 64 MB from sockets")
                 detail = None
             elif kind == "lost" and detail:
                 detail = outside.raised(detail).error
