@@ -13,11 +13,13 @@ import os
 import sys
 import threading
 import time
+import weakref
 import zlib
 from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._native import Recorder
+from upwell._process import process
 from upwell._recording import replayed, site_of
 from upwell._worker.inputs import branches, entropy, outside, responses, sites
 from upwell._worker.inputs.outside import Request
@@ -33,8 +35,9 @@ _raw = _socket.socket
 
 _open: dict[int, _Conversation] = {}
 """By the `id` of the socket."""
-_serves = False
-"""A step has listened, or forked."""
+_listeners: weakref.WeakSet[Any] = weakref.WeakSet()
+_forker: bytes | None = None
+"""The latest task or actor that has forked."""
 
 
 class _Answer(NamedTuple):
@@ -215,7 +218,12 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
 
 def may_die_too(host: str) -> bool:
     """Whether the other end may be this process, or its child. That is started again, and must be sent the same."""
-    return _serves or responses.may_be_helper(host)
+    is_server = any(_raw.fileno(it) >= 0 for it in list(_listeners))
+    return is_server or (_forker is not None and _forker == _job()) or responses.may_be_helper(host)
+
+
+def _job() -> bytes | None:
+    return process.actor.id if process.actor else branch.step if (branch := Recorder.branch()) else None
 
 
 def _new_site() -> int:
@@ -276,7 +284,7 @@ def follow(cls: Any) -> None:
         return close
 
     def listen(self: Any, *args: Any) -> None:
-        _note_server()
+        _listeners.add(self)
         _raw.listen(self, *args)
 
     methods = {"sendmsg": sendmsg, "recv": recv, "recv_into": recv_into, "listen": listen}
@@ -287,9 +295,10 @@ def follow(cls: Any) -> None:
     methods |= {name: closing(getattr(cls, name)) for name in ("_real_close", "__del__")}
     for name, method in methods.items():
         sites.replace(cls, name, method)
-    os.register_at_fork(before=_note_server)
+    os.register_at_fork(before=_note_fork)
 
 
-def _note_server() -> None:
-    global _serves
-    _serves = _serves or Recorder.is_recording()
+def _note_fork() -> None:
+    global _forker
+    if Recorder.is_recording():
+        _forker = _job()
