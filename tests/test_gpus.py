@@ -1,7 +1,10 @@
 """GPUs are logical, so these need none."""
 
+import asyncio
 import importlib
 import os
+import threading
+import time
 
 import pytest
 
@@ -68,6 +71,58 @@ def test_no_call_of_an_actor_with_a_gpu_is_left_to_a_replay():
     before = get(sums.read.remote())
     upwell.kill(sums, no_restart=False)
     assert get(sums.read.remote()) == before
+
+
+@pytest.mark.parametrize("kind", ["async", "threads"])
+def test_nor_are_calls_that_overlap_once_the_last_has_ended_though_it_was_the_first_to_begin(kind):
+    class Threaded:
+        def __init__(self):
+            self.parts, self.has_more = [], threading.Event()
+
+        def first(self):
+            self.has_more.wait()
+            self.parts.append(unreplayable())
+            return self.parts
+
+        def second(self):
+            self.parts.append(unreplayable())
+
+        def release(self):
+            self.has_more.set()
+
+        def read(self):
+            return self.parts
+
+    class Async(Threaded):
+        async def first(self):
+            while not self.has_more.is_set():
+                await asyncio.sleep(0.01)
+            return super().first()
+
+    upwell.init(num_cpus=2, num_gpus=1)
+    sums = remote(num_gpus=1, max_concurrency=2)(Async if kind == "async" else Threaded).remote()
+    first = sums.first.remote()
+    for _ in range(3):
+        get(sums.second.remote())
+    before, _ = get([first, sums.release.remote()])
+    assert len(before) == 4
+    upwell.kill(sums, no_restart=False)
+    assert get(sums.read.remote()) == before
+
+
+def test_an_async_actor_with_a_gpu_that_stops_being_picklable_is_replayed_with_its_inputs():
+    @remote(num_gpus=1)
+    class Clock:
+        async def read(self):
+            self.never_saved = (_ for _ in ())
+            self.times = [*getattr(self, "times", []), time.time()]
+            return self.times
+
+    upwell.init(num_cpus=2, num_gpus=1)
+    clock = Clock.remote()
+    before = [get(clock.read.remote()) for _ in range(3)][-1]
+    upwell.kill(clock, no_restart=False)
+    assert get(clock.read.remote())[:3] == before
 
 
 def test_nor_is_any_call_of_one_that_has_opened_a_gpu_without_reserving_it():

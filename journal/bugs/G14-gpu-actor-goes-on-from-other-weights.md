@@ -9,14 +9,17 @@ And an actor that used a GPU without reserving it, or that kept a `torch.cuda.St
 The current device is saved too: at first an actor that had called `torch.cuda.set_device(1)` came back on device 0.
 A stream is pickled as a new one, after its work has been waited for. `checkpoint="pickle"` chooses replays instead, and a state of over 64 MB is named in a warning that says so.
 
-**Tests.** `test_no_call_of_an_actor_with_a_gpu_is_left_to_a_replay` and the two tests after it, in `tests/test_gpus.py`. They need no GPU.
+An async or threaded actor was at first always replayed. Now a call that ends while no other is running holds its reply, and wakes the worker's own thread to take a pickle.
+That covers later calls too, if they finished first. The node drops it if its worker has yet to replay any.
+
+**Tests.** `test_no_call_of_an_actor_with_a_gpu_is_left_to_a_replay` and the tests after it, in `tests/test_gpus.py`, and `tests/bugs/extras/async_gpu_actor_is_replayed.py`. They need no GPU.
 
 **Cost.** Each call waits for a copy of the whole state. On a machine that has a GPU, each call of any other actor also lists its process's descriptors.
 
 ## Still open
 
-An actor whose calls overlap, or that cannot be pickled, is still replayed (`tests/bugs/extras/async_gpu_actor_is_replayed.py`). The first can be pickled only when none of its calls is running.
-To hold each reply until then would hang calls that wait for one another's callers. What is left to try is to send a pickle with those replies that do end in such a lull.
+An actor that cannot be pickled is still replayed (`tests/bugs/extras/unpicklable_gpu_actor_is_replayed.py`). So is a call that ended while another was running, until the next pickle.
+No pickle holds a running call, and to hold the reply until there is none would hang calls that wait for one another's callers.
 
 A pickle waits for a device only when it comes to a tensor on it. So a tensor in pinned memory, which a copy with `non_blocking=True` is still filling,
 may be saved too early. That was found by reading, and no program shows it without a GPU.

@@ -602,6 +602,9 @@ class Performer:
     def say_last_words() -> None:
         """Tells the node that the calling thread is about to end the process."""
     def report_restored(self) -> None: ...
+    def wake(self) -> None:
+        """Has `Session.next_order` give None, ahead of any order."""
+
     def report_unsure(self) -> None: ...
     def report_unrepeatable(self) -> None:
         """Has the results of the thread's task copied, however cheap they would be to recompute."""
@@ -721,7 +724,7 @@ class Session:
         while no other thread has for some milliseconds.
         """
 
-    def next_order(self) -> Run | Restore | Checkpoint | PastTurns | Farewell:
+    def next_order(self) -> Run | Restore | Checkpoint | PastTurns | Farewell | None:
         """One thread takes all the orders. `SessionLost` once the node has hung up.
 
         A thread that waits here leaves the socket to threads that have steps, so that their gets need no hand-off.

@@ -36,6 +36,7 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
             PastTurns { pieces, skipped }.into_bound_py_any(py)
         }
         Order::Farewell => Farewell.into_bound_py_any(py),
+        Order::Wake => Ok(py.None().into_bound(py)),
     }
 }
 

@@ -112,6 +112,10 @@ impl Performer {
         self.client().report_restored().or_raise()
     }
 
+    fn wake(&self) -> PyResult<()> {
+        self.client().wake().or_raise()
+    }
+
     fn report_unsure(&self) -> PyResult<()> {
         self.client().report_unsure().or_raise()
     }

@@ -25,6 +25,8 @@ pub enum Order {
         skipped: Vec<TaskId>,
     },
     Farewell,
+    /// From another of the worker's own threads.
+    Wake,
 }
 
 impl Order {
@@ -36,7 +38,7 @@ impl Order {
     pub fn spec(&self) -> Option<&Spec> {
         match self {
             Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } => Some(spec),
-            Order::Checkpoint(_) | Order::Turns { .. } | Order::Farewell => None,
+            Order::Checkpoint(_) | Order::Turns { .. } | Order::Farewell | Order::Wake => None,
         }
     }
 }
@@ -97,6 +99,10 @@ pub struct Work {
 impl Work {
     pub(crate) fn push(&mut self, order: Order) {
         self.orders.push_back(order);
+    }
+
+    pub(crate) fn push_first(&mut self, order: Order) {
+        self.orders.push_front(order);
     }
 
     /// `deliveries` has the values of all the runs, in order.

@@ -38,6 +38,11 @@ impl<I: RecordedInputs> Session<I> {
         self.write(Urgency::Now);
     }
 
+    /// Makes [`Order::Wake`] the next order.
+    pub fn wake(&mut self) {
+        self.work.push_first(Order::Wake);
+    }
+
     /// Ends a step.
     pub fn finish(&mut self, now: Time, id: TaskId, finish: Finish, blobs: Vec<Staged>) {
         self.decline_if_late(now);

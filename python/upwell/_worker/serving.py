@@ -105,6 +105,9 @@ class Worker:
             elif type(order) is Checkpoint:
                 assert actor is not None
                 self._checkpoint(actor, order)
+            elif order is None:
+                assert actor is not None and actor.overlap is not None
+                actor.overlap.release_reply(actor.save)
             else:
                 self._clean_up()
                 os._exit(0)
@@ -142,10 +145,20 @@ class Worker:
             process.actor.clean_up()
         self._output.finish_lines()
 
-    def finish_call(self, outcome: Outcome) -> None:
-        """For a concurrent actor's threads."""
+    def is_saved_with_reply(self, run: Run) -> bool:
+        """For a concurrent actor's threads, as are the next two."""
+        actor = process.actor
+        assert actor is not None
+        if gpus.are_present:
+            actor.look_for_gpu()
+        return actor.uses_gpu and not run.finished and actor.is_due_for_gpu(run)
+
+    def finish_lines(self) -> None:
         self._output.finish_lines()
-        self._orders.finish(outcome[0], None, outcome[1])
+
+    def finish_call(self, outcome: Outcome, checkpoint: Outgoing | None = None) -> None:
+        self._output.finish_lines()
+        self._orders.finish(outcome[0], checkpoint, outcome[1])
 
     def _run(self, run: Run) -> None:
         label, returns, args, needed = run.open()

@@ -1,4 +1,4 @@
-# Bug G14: open, now and then.
+# Bug G14: fixed.
 """An async actor with a GPU adds numbers up, and its worker dies. Its calls are run again, and a GPU adds in another
 order each time, for which unrecorded entropy stands in here. It should have the sum that it acknowledged."""
 

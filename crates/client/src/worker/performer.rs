@@ -34,6 +34,14 @@ impl Performer<'_> {
         self.0.author.contexts.set(Context { step, ..self.0.author.contexts.get() });
     }
 
+    /// Has the thread that takes the orders come back from its wait, before it takes any other.
+    pub fn wake(self) -> Result<(), Error> {
+        let mut state = self.0.author.exchange.open()?;
+        state.session.wake();
+        state.wake_satisfied();
+        Ok(())
+    }
+
     /// Returns what threads are to act for, if they work for this actor but for none of its steps.
     pub fn begin_background(self, driver: CallerId) -> Result<TaskId, Error> {
         let mut state = self.0.author.exchange.open()?;

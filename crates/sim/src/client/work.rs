@@ -114,6 +114,7 @@ impl Work {
                 self.caller.session.tell(None, Op::Unsure);
             }
             Order::Farewell => unreachable!("the process sees to that"),
+            Order::Wake => unreachable!("it has one thread"),
         }
     }
 

@@ -197,6 +197,13 @@ impl Job {
         self.step(index).is_some_and(|step| step.progress == Progress::Open)
     }
 
+    /// What a checkpoint with this step's reply covers. Where calls overlap, later ones may have finished first.
+    pub(super) fn end_of_finished(&self, index: u64) -> u64 {
+        let over = (index + 1..self.indices().end).take_while(|later| !self.is_open(*later));
+        let finished = over.filter(|later| self.step(*later).is_some_and(|step| step.progress != Progress::Skipped));
+        finished.last().unwrap_or(index) + 1
+    }
+
     pub(super) fn step_mut(&mut self, index: u64) -> &mut Step {
         match index {
             StepId::BACKGROUND => &mut self.background_mut().step,

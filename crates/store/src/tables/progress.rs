@@ -67,14 +67,15 @@ pub(super) fn finish_step(
             d.tables.objects.release_all(freed);
         }
         Some(state) => {
-            let background = d.tables.jobs.named(id.job).background_extent();
+            let job = d.tables.jobs.named(id.job);
+            let (background, index) = (job.background_extent(), job.end_of_finished(id.index));
             // A call brings a checkpoint because it could not be replayed. A constructor brings one in any case.
             if id.index == 0 {
                 fallback::begin(d.tables, id.job)
             } else {
                 fallback::give_up(d.tables, id.job)
             }
-            checkpoint(d.tables, StepId { index: id.index + 1, ..id }, background, state, false)
+            checkpoint(d.tables, StepId { index, ..id }, background, state, false)
         }
         None => {}
     }

@@ -18,7 +18,7 @@ from upwell._worker.performance import Performance
 
 if TYPE_CHECKING:
     from upwell._extras import Concurrency
-    from upwell._native import Run, Session
+    from upwell._native import Outgoing, Run, Session
     from upwell._worker.overlap.turns import Turns
     from upwell._worker.performance import Outcome
     from upwell._worker.snapshots.snapshotter import Snapshotter
@@ -32,7 +32,9 @@ class Stage(Protocol):
 
     @property
     def snapshots(self) -> Snapshotter: ...
-    def finish_call(self, outcome: Outcome) -> None: ...
+    def is_saved_with_reply(self, run: Run) -> bool: ...
+    def finish_lines(self) -> None: ...
+    def finish_call(self, outcome: Outcome, checkpoint: Outgoing | None = None) -> None: ...
     def die_of(self, error: BaseException) -> None: ...
 
 
@@ -67,6 +69,8 @@ class Overlap(abc.ABC):
         self._open: dict[bytes, Performance] = {}
         self._leaving: set[bytes | None] = set()
         """The calls that have asked to end the actor, and those that had yet to begin. Its death is their answer."""
+        self._held: tuple[Call, Outcome] | None = None
+        """The last call to end, whose reply waits for the worker's own thread to take a checkpoint."""
         self._lulls = Lulls()
         self._changed = threading.Condition()
         self._is_awaited = False
@@ -88,9 +92,31 @@ class Overlap(abc.ABC):
         if here.strand:
             here.strand.pin_reply()
         maps.end_call()
-        if call.id not in self._leaving:
-            self._stage.finish_call(outcome)
+        if call.id in self._leaving:
+            return
+        if not self._stage.is_saved_with_reply(call.run):
+            return self._reply(call, outcome)
+        with self._changed:  # Or two that end together might each leave it to the other.
+            if len(self._open) > 1:
+                return self._reply(call, outcome)
+            self._stage.finish_lines()
+            call.is_over, self._held = True, (call, outcome)
+            self._performer.wake()
+            self._changed.notify_all()
+
+    def _reply(self, call: Call, outcome: Outcome) -> None:
+        self._stage.finish_call(outcome)
+        self._forget(call)
+
+    def release_reply(self, save: Callable[[], Outgoing | None]) -> None:
+        """Sends the one that is held, with a checkpoint unless another call has got in after all."""
+        assert self._held is not None
+        with self._changed:
+            (call, outcome), self._held = self._held, None
             self._forget(call)
+            checkpoint = None if self._open else save()
+            self._performer.act_for(call.id)
+            self._stage.finish_call(outcome, checkpoint)
 
     def leave(self, step: bytes | None) -> None:
         """Begins no more calls, and ends the actor once the others have finished."""
@@ -119,7 +145,7 @@ class Overlap(abc.ABC):
         with self._changed:
             self._is_awaited = True
             self._lulls.begin_wait()
-            while self._open and self._changed.wait(self._lulls.wait_s()):
+            while self._open and not self._held and self._changed.wait(self._lulls.wait_s()):
                 pass
             self._is_awaited = False
         return not self._open and not self._leaving

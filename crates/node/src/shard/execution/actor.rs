@@ -163,6 +163,13 @@ impl Host {
         self.max_in_flight.is_none()
     }
 
+    /// Whether calls that overlapped in an earlier worker have yet to be replayed, so that its state may lack them.
+    pub fn is_catching_up(&self, job: &Job) -> bool {
+        self.allows_overlap()
+            && (self.next.is_none_or(|next| next < self.scripted)
+                || self.in_flight.iter().any(|step| !job.is_open(step.index)))
+    }
+
     /// The next step to send, with the values that it needs.
     pub fn next_step(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<(StepId, Vec<Value>)> {
         if self.stalled || self.is_leaving || self.max_in_flight.is_some_and(|max| self.in_flight.len() >= max) {

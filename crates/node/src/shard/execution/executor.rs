@@ -492,7 +492,14 @@ impl Executor {
         }
     }
 
-    pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, task: TaskId, finish: Finish) {
+    pub fn finish(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        keeper: &mut Keeper,
+        task: TaskId,
+        mut finish: Finish,
+    ) {
         let mut attempt = self.end_attempt(cx.now, ledger, task);
         let id = attempt.step;
         let Some(step) = ledger.tables().step(id) else { return };
@@ -504,6 +511,12 @@ impl Executor {
             && self.staffing.local.has_brief_queue()
         {
             self.pooling.start(task.caller.shard);
+        }
+        let host = self.hosts.get(&id.job).zip(ledger.tables().job(id.job));
+        let partial =
+            finish.checkpoint.take_if(|_| id.index > 0 && host.is_some_and(|(it, job)| it.is_catching_up(job)));
+        if let Some(blob) = partial.as_ref().and_then(Value::blob) {
+            keeper.let_go(ledger, blob.id);
         }
         let replay = Replay { attempt: &mut attempt, host: self.hosts.get_mut(&id.job) };
         let has_checkpoint = finish.checkpoint.is_some();

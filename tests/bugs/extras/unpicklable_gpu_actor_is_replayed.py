@@ -1,0 +1,32 @@
+# Bug G14: open.
+"""An actor with a GPU keeps a generator, and its worker dies. Its calls are run again, and a GPU adds in another order
+each time, for which OpenSSL's entropy stands in here. It should have the sum that it acknowledged."""
+
+import _ssl
+
+from _tools import *
+
+
+@ray.remote(num_gpus=1)
+class Sums:
+    def __init__(self):
+        self.total, self.sizes = 0, (8 for _ in range(100))
+
+    def step(self):
+        self.total += int.from_bytes(_ssl.RAND_bytes(next(self.sizes)), "little")
+
+    def read(self):
+        return self.total
+
+
+def main():
+    ray.init(num_cpus=2, num_gpus=1)
+    sums = Sums.remote()
+    for _ in range(3):
+        get(sums.step.remote())
+    before = get(sums.read.remote())
+    ray.kill(sums, no_restart=False)
+    return differs(answer(sums.read.remote()), before)
+
+
+run(main)
