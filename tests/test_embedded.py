@@ -192,7 +192,7 @@ def test_a_replay_prints_nothing_and_an_unpicklable_actor_is_reported():
     done = run_script("""
         import upwell
 
-        @upwell.remote
+        @upwell.remote(checkpoint="pickle")
         class Unsaveable:
             def __init__(self):
                 self.obstacle = (_ for _ in ())
@@ -209,7 +209,26 @@ def test_a_replay_prints_nothing_and_an_unpicklable_actor_is_reported():
     assert done.stderr.count("Unsaveable cannot be checkpointed") == 1
 
 
-def test_a_pool_is_checkpointed_unless_it_has_an_initialiser():
+@pytest.mark.parametrize("checkpoint", ["auto", "snapshot"])
+def test_an_actor_comes_back_with_what_no_pickle_holds(checkpoint):
+    @remote(checkpoint=checkpoint)
+    class Audited:
+        def __init__(self):
+            self.events = []
+            sys.addaudithook(lambda event, _: event == "sale" and self.events.append(event))
+
+        def sell(self):
+            sys.audit("sale")
+            return len(self.events)
+
+    upwell.init(num_cpus=1)
+    actor = Audited.remote()
+    assert get(actor.sell.remote()) == 1
+    upwell.kill(actor, no_restart=False)
+    assert get(actor.sell.remote()) == 2
+
+
+def test_a_pool_is_pickled_unless_it_has_an_initialiser():
     for initializer, warnings in (None, 0), ("int", 1):
         done = run_script(f"""
             import time
@@ -217,7 +236,7 @@ def test_a_pool_is_checkpointed_unless_it_has_an_initialiser():
             from upwell.util.multiprocessing import Pool
 
             upwell.init(num_cpus=1)
-            pool = Pool(1, {initializer})
+            pool = Pool(1, {initializer}, ray_remote_args={{"checkpoint": "pickle"}})
             for _ in range(150):
                 pool.apply(time.sleep, (0.02,))
         """)

@@ -57,7 +57,6 @@ class Snapshotter:
         self.is_in_use = False
         """It has met a long step, or an actor that cannot be pickled."""
         self.capturer = Capturer(session)
-        self._is_wanted = self.capturer.saves
         self._session = session
         self._performer = Performer(session)
         self._writing = Writing(session, self.capturer)
@@ -73,13 +72,13 @@ class Snapshotter:
         self._open_files = OpenFiles()
         self.locked_files = LockedFiles()
         process.snapshot_hooks += self._open_files, self.locked_files, Limits(), Pools()
-        if self._is_wanted:
+        if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
 
     def obstacle(self) -> str | None:
         """Why this process can have no snapshots, if that is known without trying one."""
         actor = process.actor
-        if not self._is_wanted or chosen_interval_s() == math.inf or (actor and actor.settings.checkpoint == "pickle"):
+        if chosen_interval_s() == math.inf or (actor and actor.settings.checkpoint == "pickle"):
             return _TURNED_OFF
         if process.gpu_ids:
             return "no snapshot holds the memory of a GPU"
