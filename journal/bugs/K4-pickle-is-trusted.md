@@ -24,8 +24,18 @@ An actor whose history has outgrown its fallback now needs a machine with the sa
 The main job and the check on a narrow link ask for no pickles. Of the tests and benchmarks that were given `checkpoint="pickle"`, each is of pickles or needs an actor with no checkpoint, but for one:
 the benchmark of an actor's pauses, which now measures images. [Actors on real libraries](K11-actors-on-real-libraries.md) has a later trial.
 
+## Actors that have pickles all the same
+
+Fifty-two small actors with `num_gpus` each changed one thing outside the instance, and 41 came back without it. A pickle now holds the process's signals, timers, limits, time zone, locale and umask, the standard
+library's common settings, PyTorch's hooks and MuJoCo's callbacks. It keeps the identity of `math.nan` and `np.nan`. PyTorch had also begun numbering hooks from 0 again, so a new one took an old one's place.
+A pickle is refused if a library's closure or large table has changed, if it has a thread, or if the actor calls one of a few functions whose effect cannot be read back.
+A layer with a parametrization, such as a spectral norm, is now pickled.
+
+The tests are `tests/recovery/test_process.py` and `pickled_actor_loses_a_handler.py`. Each pickle makes some forty more system calls. An actor that is now refused, and can have no image, keeps all of its calls.
+
 ## Still open
 
-An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7: `pickled_actor_loses_a_handler.py`. That is one with a GPU, a writable map or a database in WAL mode, one with a socket or a child
+An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7: `pickled_actor_loses_an_exit_hook.py`. Six of the fifty-two do: they use `atexit`, `weakref.finalize`, `copyreg`, a filter that ignores warnings,
+`share_memory_`, or `is` on a string. No list will be whole. Such an actor is one with a GPU, a writable map or a database in WAL mode, one with a socket or a child
 process once it has worked for some twenty seconds, and one with threads for the call that could not be replayed. [K11](K11-actors-on-real-libraries.md) took open files, other databases and HTTP connections off that list.
 The rest have state outside the process, which no image holds, so the only other choice is to keep all of their calls for ever.

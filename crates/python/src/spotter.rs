@@ -56,8 +56,8 @@ pub fn address_of(exporter: &Bound<PyAny>) -> PyResult<usize> {
     Ok(PyUntypedBuffer::get(exporter)?.buf_ptr().addr())
 }
 
-/// A function that gives `None` for a number or a short string, and passes any other object to `spot`. Most objects are
-/// such, and to enter a method of ours takes longer than to pickle one.
+/// A function that gives `None` for a number or a short string, and passes any other object, and NaN, to `spot`.
+/// Most objects are such, and to enter a method of ours takes longer than to pickle one.
 #[pyfunction]
 pub fn past_scalars<'py>(spot: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
     static mut DEFINITION: ffi::PyMethodDef = ffi::PyMethodDef {
@@ -74,7 +74,8 @@ unsafe extern "C" fn call_unless_scalar(spot: *mut ffi::PyObject, object: *mut f
     const SHORT_CHARACTERS: isize = 256;
     // SAFETY: Python calls this with its lock held and both objects alive, and is given a new reference.
     unsafe {
-        let is_number = ffi::PyLong_Check(object) != 0 || ffi::PyFloat_CheckExact(object) != 0;
+        let is_float = ffi::PyFloat_CheckExact(object) != 0 && !ffi::PyFloat_AsDouble(object).is_nan();
+        let is_number = is_float || ffi::PyLong_Check(object) != 0;
         if is_number || (ffi::PyUnicode_CheckExact(object) != 0 && ffi::PyUnicode_GetLength(object) < SHORT_CHARACTERS)
         {
             return ffi::Py_NewRef(ffi::Py_None());

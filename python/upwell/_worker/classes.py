@@ -7,6 +7,7 @@ replay would then make different submissions, and would not know the instances i
 from __future__ import annotations
 
 import collections
+import contextlib
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -33,6 +34,7 @@ def _id_of(cls: Any) -> Any:
     origin = attached().program.token, thread.run.id, cls.__name__, thread.classes_named[cls.__name__]
     _ids[cls] = digest(dumps(origin)).hex()
     # The ID covers the class's contents too, since a step that is not deterministic may define another in its place.
-    _ids[cls] = digest(Pickler().payload(cls)).hex()
+    with contextlib.suppress(Exception):  # A checkpoint's pickler takes more than this one does. Any other will raise.
+        _ids[cls] = digest(Pickler().payload(cls)).hex()
     _classes[_ids[cls]] = cls
     return _ids[cls]

@@ -1,4 +1,4 @@
-# Bug K4: open.
+# Bug K4: fixed.
 """An actor has a writable map, so it is saved by pickles. After its node's death a signal's handler that it had set is
 gone, and nothing is said. It should be there."""
 

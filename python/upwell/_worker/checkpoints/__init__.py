@@ -40,7 +40,7 @@ def gpus_of(checkpoint: Any) -> bytes:
 
 
 def blames_native_code(error: Exception) -> bool:
-    return isinstance(error, HiddenStateError) and not error.variable
+    return isinstance(error, HiddenStateError) and not error.sign
 
 
 def explain(error: Exception, why_no_snapshot: str | None) -> str:

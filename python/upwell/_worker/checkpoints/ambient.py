@@ -11,9 +11,13 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
-from upwell._worker.checkpoints import library_settings, origins
+from upwell._worker.checkpoints import library_settings, origins, process_settings
+from upwell._worker.checkpoints.process_settings import Table
 
-_JAX_OPTIONS = "jax_enable_x64", "jax_default_prng_impl", "jax_default_matmul_precision", "jax_threefry_partitionable"
+_JAX_OPTIONS = (
+    *("jax_enable_x64", "jax_default_prng_impl", "jax_default_matmul_precision", "jax_threefry_partitionable"),
+    *("jax_numpy_rank_promotion", "jax_numpy_dtype_promotion", "jax_debug_nans", "jax_debug_infs", "jax_disable_jit"),
+)
 
 
 class Groundwork(NamedTuple):
@@ -57,6 +61,10 @@ class _Setting(NamedTuple):
     write: Callable[[Any, Any], Any]
 
 
+def _plain(module: str, getter: str, setter: str) -> _Setting:
+    return _Setting(module, lambda it: getattr(it, getter)(), lambda it, saved: getattr(it, setter)(saved))
+
+
 def _read_loggers(logging: Any) -> dict[str, Any]:
     """A library sets up its own handlers again."""
     found = {}
@@ -87,7 +95,8 @@ def _read_environments(gymnasium: Any) -> dict[str, Any]:
 
 def _read_decimal(decimal: Any) -> Any:
     context = decimal.getcontext()
-    return {name: getattr(context, name) for name in ("prec", "rounding", "Emin", "Emax")}
+    traps = [signal for signal, is_trapped in context.traps.items() if is_trapped]
+    return {name: getattr(context, name) for name in ("prec", "rounding", "Emin", "Emax")} | {"traps": traps}
 
 
 def _copy_tree(options: Any) -> Any:
@@ -122,6 +131,32 @@ _SETTINGS = [
     _Setting("matplotlib", library_settings.read_rc_params, lambda library, saved: library.rcParams.update(saved)),
     _Setting("matplotlib.pyplot", library_settings.read_figures, library_settings.write_figures),
     _Setting("sqlite3", library_settings.read_sqlite_types, library_settings.write_sqlite_types),
+    _Setting("torch", library_settings.read_hooks, library_settings.write_hooks),
+    _Setting("mujoco", library_settings.read_callbacks, library_settings.write_callbacks),
+    _Setting("logging", lambda logging: Table(logging._levelToName), process_settings.write_level_names),
+    _Setting("csv", process_settings.read_dialects, process_settings.write_dialects),
+    _plain("csv", "field_size_limit", "field_size_limit"),
+    _plain("calendar", "firstweekday", "setfirstweekday"),
+    _plain("socket", "getdefaulttimeout", "setdefaulttimeout"),
+    _plain("sys", "get_int_max_str_digits", "set_int_max_str_digits"),
+    _Setting(
+        "multiprocessing",
+        lambda library: library.get_start_method(allow_none=True),
+        lambda library, method: library.set_start_method(method, force=True),
+    ),
+    _Setting("gc", lambda gc: gc.isenabled(), lambda gc, is_on: gc.enable() if is_on else gc.disable()),
+    _Setting("gc", lambda gc: gc.get_threshold(), lambda gc, saved: gc.set_threshold(*saved)),
+    _Setting("time", lambda time: (time.tzname, time.timezone), lambda time, _: time.tzset()),
+    _Setting("_locale", lambda it: it.setlocale(it.LC_ALL), lambda it, saved: it.setlocale(it.LC_ALL, saved)),
+    _Setting("os", process_settings.read_umask, lambda os, mask: os.umask(mask)),
+    _Setting("resource", process_settings.read_limits, process_settings.write_limits),
+    _Setting("signal", process_settings.read_handlers, process_settings.write_handlers),
+    _Setting(
+        "signal",
+        lambda signal: sorted(signal.pthread_sigmask(signal.SIG_BLOCK, [])),
+        lambda signal, blocked: signal.pthread_sigmask(signal.SIG_SETMASK, blocked),
+    ),
+    _Setting("signal", process_settings.read_timers, process_settings.write_timers),
 ]
 
 
@@ -147,7 +182,11 @@ class Ambient:
 
     def settings(self) -> dict[int, Any]:
         before = self._settings
-        return {place: now for place, now in _read_settings().items() if place not in before or before[place] != now}
+        found = {place: now for place, now in _read_settings().items() if place not in before or before[place] != now}
+        for place in found.keys() & before.keys():
+            if type(found[place]) is Table:
+                found[place] = {key: it for key, it in found[place].items() if before[place].get(key) != it}
+        return found
 
     @staticmethod
     def restore(settings: dict[int, Any]) -> None:

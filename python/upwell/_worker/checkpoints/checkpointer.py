@@ -15,7 +15,17 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._native import ObjectRef, adopt, digest
 from upwell._worker import gpus
-from upwell._worker.checkpoints import ambient, caches, instances, origins, replies, scopes, sets, trust
+from upwell._worker.checkpoints import (
+    ambient,
+    caches,
+    instances,
+    library_settings,
+    origins,
+    replies,
+    scopes,
+    sets,
+    trust,
+)
 from upwell._worker.checkpoints.arrays import SharedMemory
 from upwell._worker.checkpoints.dependencies import Dependencies
 from upwell._worker.checkpoints.library_globals import LibraryGlobals
@@ -29,17 +39,17 @@ _ALWAYS_THERE = (
     ("os", "environ"),
     *(("sys", name) for name in ("path", "modules", "stdout", "stderr")),
     (caches.__name__, "KEYWORD_MARK"),
+    ("math", "nan"),
 )
 _DEEP_RECURSION_LIMIT = 12_000
 """The pickler takes about four levels for each link of a chain, and a small part of a thread's stack for all these."""
 
 
 class HiddenStateError(pickle.PicklingError):
-    def __init__(self, library: str, variable: str | None = None) -> None:
-        """Without a variable, it is the library's native code that is in doubt."""
-        state = f"global {variable} has changed" if variable else "native code may keep state that no pickle holds"
-        super().__init__(f"it uses {library}, whose {state}")
-        self.library, self.variable = library, variable
+    def __init__(self, library: str, sign: str | None = None) -> None:
+        """Without a sign of such state, it is the library's native code that is in doubt."""
+        super().__init__(f"it uses {library}, whose {sign or 'native code may keep state that no pickle holds'}")
+        self.library, self.sign = library, sign
 
 
 class _LargeError(Exception):
@@ -100,6 +110,15 @@ class Checkpointer:
         arrivals, self._arrivals = self._arrivals, {}
         self._dependencies.add([self._knowledge.actor_class, *arrivals.values()], has_imported=has_imported)
         self._library_globals.watch(self._dependencies.unknown_packages())
+        if has_imported:
+            self._name_libraries_objects()
+
+    def _name_libraries_objects(self) -> None:
+        """A handle must find the very table that has its hook, and a dict the very NaN that is its key."""
+        paths = library_settings.global_hooks(sys.modules["torch"]) if "torch" in sys.modules else []
+        for path in [*paths, ("numpy", "nan")]:
+            if isinstance(found := getattr(sys.modules.get(path[0]), path[1], None), dict | float):
+                self._knowledge.spotter.name(found, path)
 
     def note_functions(self, arguments: Iterable[Any]) -> None:
         """A call may run one and not keep it."""
@@ -127,9 +146,9 @@ class Checkpointer:
             if has_grown := self._dependencies.add([*pickler.reducers, *pickler.code, *code]):
                 pickler.release()
             self._refuse_hidden_state()
-        if not self._saves_itself and (variable := self._library_globals.first_change(self._dependencies.patches)):
+        if not self._saves_itself and (change := self._library_globals.first_change(self._dependencies.patches)):
             pickler.release()
-            raise HiddenStateError(origins.package_of(variable), variable)
+            raise HiddenStateError(*change)
         for kind in pickler.hooked.keys() - self._tried:
             trust.try_round_trip(pickler.hooked[kind], self._copy, ())
             self._tried.add(kind)
@@ -154,6 +173,8 @@ class Checkpointer:
     def _refuse_hidden_state(self) -> None:
         if (library := self._dependencies.hidden_state) and not self._saves_itself:
             raise HiddenStateError(library)
+        if (registrar := self._dependencies.registrar) and not self._saves_itself:
+            raise HiddenStateError(registrar[0], f"{registrar[1]} keeps what no pickle holds")
 
     def _path_of(self, obj: Any) -> Any:
         return self._knowledge.spotter.name_of(obj)

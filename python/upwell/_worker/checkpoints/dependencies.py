@@ -17,6 +17,16 @@ from upwell._worker.checkpoints import bytecode, origins, scopes
 
 _LOADERS = frozenset({"CDLL", "PyDLL", "cdll", "pydll", "load_library"})
 _OPENERS = frozenset({"O_RDONLY", "O_WRONLY", "O_RDWR", "mkstemp", "pipe", "openpty", "memfd_create", "dup"})
+_REGISTRARS = {
+    "codecs": {"register_error"},
+    "jax": {"register_pytree_node", "register_pytree_node_class"},
+    "mimetypes": {"add_type"},
+    "pandas": {"register_dataframe_accessor", "register_series_accessor"},
+    "torch": {"init_process_group"},
+    "urllib": {"install_opener"},
+    "yaml": {"add_constructor", "add_multi_constructor", "add_representer", "add_multi_representer"},
+}
+"""Functions of known libraries that keep what they are given where it cannot be read back."""
 _SAMPLED_ITEMS = 64
 """Of a container. Whatever else is in it is met when it is pickled."""
 
@@ -155,6 +165,12 @@ class Dependencies:
     @property
     def opens_descriptors(self) -> bool:
         return not self.names.isdisjoint(_OPENERS)
+
+    @property
+    def registrar(self) -> tuple[str, str] | None:
+        """A library, and such a function of it that the actor may call."""
+        used = [it for it in _REGISTRARS if it in sys.modules and it not in self._stateless]
+        return next(((library, min(names)) for library in used if (names := _REGISTRARS[library] & self.names)), None)
 
     @property
     def resizes(self) -> bool:

@@ -1,4 +1,4 @@
-"""Notices that an installed library of pure Python has kept something in its own globals.
+"""Notices that an installed library of pure Python has kept something in its own globals, or has a thread.
 
 No checkpoint holds those, and to put them back would part them from whatever else refers to them. So an actor that has
 changed them is replayed. What looks like a cache is passed over, since the library will fill it again.
@@ -9,8 +9,10 @@ from __future__ import annotations
 import collections
 import contextlib
 import itertools
+import operator
 import re
 import sys
+import threading
 import types
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any
@@ -23,7 +25,7 @@ _ONLY_BOOKKEEPING = frozenset({"attr", "attrs", "filelock", "fsspec", "opt_einsu
 """Their globals change with ordinary use, but hold only counters and what is loaded on demand."""
 _DEPTH = 4
 _SAMPLED_ITEMS = 64
-"""From each end of a container."""
+"""From each end of a container. Of the rest it is seen only whether they have been replaced."""
 
 
 class LibraryGlobals:
@@ -57,15 +59,19 @@ class LibraryGlobals:
         """Follows a restore, which may have had the library make its objects again."""
         self._first = {name: dict(_summaries(name)) for name in self._first}
 
-    def first_change(self, saved: Collection[tuple[str, ...]]) -> str | None:
-        """The name of a variable that has changed, and is not one of those that are saved."""
+    def first_change(self, saved: Collection[tuple[str, ...]]) -> tuple[str, str] | None:
+        """A package, and what has changed in it that is not one of the variables that are saved."""
         if self._packages and len(sys.modules) != self._module_count:
             self._note_modules()
         for module, first in self._first.items():
             now = dict(_summaries(module))
             for path in sorted(first.keys() | now.keys()) if now != first else ():
                 if now.get(path) != first.get(path) and not any(it[: len(path)] == path for it in saved):
-                    return ".".join(path)
+                    return origins.package_of(module), f"global {'.'.join(path)} has changed"
+        for thread in threading.enumerate() if self._packages else ():
+            package = origins.package_of(getattr(getattr(thread, "_target", None) or thread.run, "__module__", None))
+            if package in self._first and not hasattr(thread, "_upwell_strand"):
+                return package, f"thread {thread.name} is running"
         return None
 
 
@@ -90,6 +96,14 @@ def _summary(value: Any, package: str, depth: int) -> Any:
     kind = type(value)
     if kind in scopes.ATOMS:
         return repr(value) if kind in (float, complex) else value
+    if kind is types.FunctionType and value.__closure__ and depth and origins.package_of(value.__module__) == package:
+        cells = {
+            value.__code__.co_freevars[place]: it
+            for place, it in scopes.bindings_of(value).items()
+            if type(place) is int
+        }
+        summaries = {name: _summary(it, package, depth - 1) for name, it in _named(cells)}
+        return {name: it for name, it in summaries.items() if it is not None} or None
     if issubclass(kind, type | types.ModuleType | types.FunctionType | types.BuiltinFunctionType | re.Pattern):
         return None
     if not depth:
@@ -97,11 +111,11 @@ def _summary(value: Any, package: str, depth: int) -> Any:
     if kind is itertools.count:
         return repr(value)
     if (base := next((it for it in (dict, list, tuple, set, collections.deque) if issubclass(kind, it)), None)) is dict:
-        return _of_items([it for pair in _ends(dict.items(value)) for it in pair], dict.__len__(value), package, depth)
+        return _of_items([it for pair in _ends(dict.items(value)) for it in pair], dict.values(value), package, depth)
     if base is set:
         return set.__len__(value)
     if base:
-        return _of_items(_ends(value), len(value), package, depth)
+        return _of_items(_ends(value), value, package, depth)
     if kind.__module__ == "random" and kind.__name__ == "Random":
         return hash(value.getstate()[1])
     if kind.__dictoffset__ and (origins.package_of(kind.__module__) == package or kind is types.SimpleNamespace):
@@ -116,8 +130,14 @@ def _ends(items: Any) -> list[Any]:
     return [*itertools.islice(items, _SAMPLED_ITEMS), *itertools.islice(reversed(items), _SAMPLED_ITEMS)]
 
 
-def _of_items(items: Iterable[Any], length: int, package: str, depth: int) -> Any:
-    return length, [_summary(item, package, depth - 1) for item in items]
+class _Same(list[Any]):
+    def __eq__(self, other: Any) -> bool:
+        return type(other) is _Same and len(self) == len(other) and all(map(operator.is_, self, other))
+
+
+def _of_items(ends: Iterable[Any], items: Any, package: str, depth: int) -> Any:
+    middle = _Same(itertools.islice(items, _SAMPLED_ITEMS, max(len(items) - _SAMPLED_ITEMS, 0)))
+    return len(items), [_summary(item, package, depth - 1) for item in ends], middle
 
 
 def _is_computed(kind: type, name: str) -> bool:

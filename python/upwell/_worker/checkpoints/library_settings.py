@@ -1,4 +1,4 @@
-"""Reads and writes what PyTorch, Matplotlib and SQLite keep for the whole process."""
+"""Reads and writes what PyTorch, MuJoCo, Matplotlib and SQLite keep for the whole process."""
 
 from __future__ import annotations
 
@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 _Switch = tuple[Callable[[], Any], Callable[[Any], Any]]
+_HOOKED = "torch.nn.modules.module", "torch.optim.optimizer"
 _PRECISIONS = [("generic", "all")] + [
     (backend, operation) for backend in ("cuda", "mkldnn") for operation in ("all", "matmul", "conv", "rnn")
 ]
@@ -77,6 +78,37 @@ def write_pytorch(torch: Any, saved: dict[str, Any]) -> None:
     for name, (read, write) in _switches(torch).items():
         if name in saved and _position_of(read) != saved[name]:
             write(*saved[name]) if type(saved[name]) is tuple else write(saved[name])
+
+
+@functools.cache
+def global_hooks(_torch: Any) -> list[tuple[str, str]]:
+    """The modules and the names of the variables that hold those of all layers and of all optimizers."""
+    return [(module, name) for module in _HOOKED for name in vars(sys.modules[module]) if name.startswith("_global_")]
+
+
+def read_hooks(torch: Any) -> tuple[int, dict[tuple[str, str], Any]]:
+    """With the key of the next hook, of any kind. It would otherwise take the place of an old one."""
+    tables = {(module, name): getattr(sys.modules[module], name) for module, name in global_hooks(torch)}
+    copies = {place: dict(it) if isinstance(it, dict) else it for place, it in tables.items() if it}
+    return torch.utils.hooks.RemovableHandle.next_id, copies
+
+
+def write_hooks(torch: Any, saved: tuple[int, dict[tuple[str, str], Any]]) -> None:
+    handles = torch.utils.hooks.RemovableHandle
+    handles.next_id = max(handles.next_id, saved[0])
+    for (module, name), value in saved[1].items():
+        variables = vars(sys.modules[module])
+        variables[name].update(value) if isinstance(value, dict) else variables.update({name: value})
+
+
+def read_callbacks(mujoco: Any) -> dict[str, Any]:
+    kinds = [name.removeprefix("get_") for name in vars(mujoco._callbacks) if name.startswith("get_mjcb_")]
+    return {kind: callback for kind in kinds if (callback := getattr(mujoco, f"get_{kind}")())}
+
+
+def write_callbacks(mujoco: Any, saved: dict[str, Any]) -> None:
+    for kind, callback in saved.items():
+        getattr(mujoco, f"set_{kind}")(callback)
 
 
 def read_rc_params(matplotlib: Any) -> dict[str, Any]:

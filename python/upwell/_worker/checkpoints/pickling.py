@@ -267,6 +267,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return "_reduce_tensor", False
     if kind is _class("torch.cuda", "Stream"):
         return reduce_stream, False
+    if kind.__module__ == "torch.nn.utils.parametrize" and kind.__name__.startswith("Parametrized"):
+        return instances.reduce_by_attributes, False  # Its hooks refuse, since its class was made for it alone.
     if origins.package_of(kind.__module__) == "mujoco" and kind.__name__ in ("MjData", "MjModel"):
         return "_note_holder", False
     way, is_a_librarys = instances.way_for(kind), not origins.is_users(kind)

@@ -30,10 +30,10 @@ class Tensors:
             if not any(map(_is_spent, _graph_of(obj.grad_fn))):
                 raise pickle.PicklingError("a tensor would lose the graph that computed it: keep its detach() instead")
             return _with_spent_graph, (obj.detach(),)
-        hooks = [list((getattr(obj, name, None) or {}).values()) for name in _HOOKS]
+        hooks = {name: table for name in _HOOKS if (table := getattr(obj, name, None))}
         is_plain = type(obj) in (torch.Tensor, torch.nn.Parameter) and obj.layout == torch.strided
         if not is_plain or obj.is_quantized or obj.is_nested or obj.is_meta or obj.is_conj() or obj.is_neg():
-            if any(hooks):
+            if hooks:
                 raise pickle.PicklingError("a tensor would lose its hooks")
             return _with_gradient, (Reduced(obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)), obj.grad)
         shape = obj.storage_offset(), tuple(obj.size()), obj.stride()
@@ -105,12 +105,10 @@ def _view(kind: Any, storage: Any, dtype: Any, shape: tuple[Any, ...], requires_
     return tensor.requires_grad_(requires_grad) if kind is torch.Tensor else kind(tensor, requires_grad)
 
 
-def _fill_in(tensor: Any, state: tuple[Any, dict[str, Any], list[list[Any]]]) -> None:
-    tensor.grad, attributes, (hooks, later_hooks) = state
-    for hook in hooks:
-        tensor.register_hook(hook)
-    for hook in later_hooks:
-        tensor.register_post_accumulate_grad_hook(hook)
+def _fill_in(tensor: Any, state: tuple[Any, dict[str, Any], dict[str, Any]]) -> None:
+    tensor.grad, attributes, hooks = state
+    for name, table in hooks.items():  # The very ones that their handles lead to.
+        setattr(tensor, name, table)
     vars(tensor).update(attributes)
 
 
