@@ -1,6 +1,7 @@
 """Runs Python's own tests of the modules that a worker patches, inside a task."""
 
 import importlib
+import importlib.util
 import io
 import os
 import unittest
@@ -56,5 +57,7 @@ def node():
 
 @pytest.mark.parametrize("module", MODULES)
 def test_a_patched_module_passes_its_own_tests(node, module, tmp_path):
+    if not importlib.util.find_spec(f"test.test_{module}"):
+        pytest.skip("this version of Python has no such tests")
     task = upwell.remote(max_calls=1, max_retries=0)(failures_in)
     assert upwell.get(task.remote(module, MODULES[module], tmp_path)) == []

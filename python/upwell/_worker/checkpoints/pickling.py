@@ -133,7 +133,8 @@ class StatePickler(Pickler):
     def _choose(self, kind: Any) -> Reducer | None:
         if kind in custom_reducers:
             return super().reducer_override
-        if self._shared and issubclass(kind, (_class("pandas", "DataFrame"), _class("pandas", "Series"))):
+        is_table = issubclass(kind, (_class("pandas", "DataFrame"), _class("pandas", "Series")))
+        if is_table and self._shared and _copies_on_write(sys.modules["pandas"]):
             return self._reduce_table
         reducer, may_be_sentinel = _plan_for(kind)
         if may_be_sentinel:
@@ -279,6 +280,10 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
     if way is Way.STOCK and not issubclass(kind, set | frozenset):
         return "_reduce_known" if instances.may_drop_attributes(kind) else None, is_a_librarys
     return "_reduce_instance", is_a_librarys
+
+
+def _copies_on_write(pandas: Any) -> bool:
+    return not pandas.__version__.startswith(("1.", "2.")) or getattr(pandas.options.mode, "copy_on_write", 0) is True
 
 
 def _class(module: str, name: str) -> Any:

@@ -73,6 +73,10 @@ def install() -> None:
     for module, alias in ("bz2", "_builtin_open"), ("tarfile", "bltn_open"):
         if module in sys.modules:  # It has kept the real one.
             setattr(sys.modules[module], alias, builtins.open)
+    accessor = getattr(sys.modules.get("pathlib"), "_NormalAccessor", None)  # In Python 3.10, it has kept them all.
+    for name, real in list(vars(accessor).items()) if accessor else ():
+        if type(real) is type(len):
+            setattr(accessor, name, staticmethod(getattr(io if name == "open" else os, name)))
 
 
 def _by_handle(real: Any, use: Any) -> Any:

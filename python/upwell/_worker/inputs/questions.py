@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import os
 import stat
+import sys
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
@@ -76,6 +77,8 @@ def _asking(real: Any, name: str) -> Any:
         site, ask = site_for(asker[0], name, path, args, keywords), functools.partial(real, *args, **keywords)
         if name == "scandir":
             return _Entries(outside.observe(site, lambda: list(map(_Entry.describe, ask()))))
+        if name == "iterdir" and sys.version_info >= (3, 13):  # It raises at once.
+            return iter(outside.observe(site, lambda: list(ask())))
         if is_lazy:
             return _each(site, ask)
         if name not in _OF_PRESENCE:
