@@ -17,6 +17,7 @@ from support import Counter, echo, kill_node_of, once_exists, until
 from upwell.util import as_completed, map_unordered
 from upwell.util.executor import Executor
 from upwell.util.joblib import register_ray
+from upwell.util.joblib.ray_backend import RayBackend
 from upwell.util.multiprocessing import Pool
 
 SETTINGS = {}
@@ -154,6 +155,36 @@ def test_joblib_runs_its_calls_on_the_cluster(on_cluster):
         for _ in range(2):
             large += 1
             assert parallel(joblib.delayed(np.take)(large, place) for place in range(20)) == list(large[:20])
+
+
+def test_a_batch_that_outlives_a_failed_call_is_not_counted_in_joblibs_next(on_cluster, tmp_path, monkeypatch):
+    def reset_as_it_ends(parallel, reset=joblib.Parallel._reset_run_tracking):
+        """joblib takes a batch for the present call's until a moment after this."""
+        reset(parallel)
+        (tmp_path / "reset").touch()
+        until(lambda: len(ended) == 2)
+
+    def submit(*args, submit=RayBackend.submit, **kwargs):
+        future = submit(*args, **kwargs)
+        future.add_done_callback(ended.append)
+        return future
+
+    def straggle():
+        (tmp_path / "begun").touch()
+        until((tmp_path / "reset").exists)
+
+    def fail():
+        until((tmp_path / "begun").exists)
+        raise ZeroDivisionError
+
+    ended = []
+    monkeypatch.setattr(RayBackend, "submit", submit)
+    register_ray()
+    with joblib.parallel_backend("ray"), joblib.Parallel(2, batch_size=1) as parallel:
+        with pytest.raises(ZeroDivisionError):
+            parallel([joblib.delayed(straggle)(), joblib.delayed(fail)()])
+        monkeypatch.setattr(joblib.Parallel, "_reset_run_tracking", reset_as_it_ends)
+        assert parallel([joblib.delayed(abs)(-1), joblib.delayed(time.sleep)(0.3)]) == [1, None]
 
 
 def test_the_calls_that_a_failure_left_undone_are_not_mixed_into_joblibs_next(on_cluster, tmp_path):

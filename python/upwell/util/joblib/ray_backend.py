@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -54,7 +55,7 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         # Ray's backend is made of actors, so its users may pass what only those can have.
         for_actors = _options.ACTOR.checks.keys() - _options.TASK.checks.keys()
         options = {name: value for name, value in self.ray_remote_args.items() if name not in for_actors}
-        self._executor = Executor(self._n_jobs, **options)
+        self._executor, self._has_ended = Executor(self._n_jobs, **options), threading.Event()
         return self._n_jobs
 
     def submit(self, func: Any, callback: Callable[[Future[Any]], None] | None = None) -> Future[Any]:
@@ -65,7 +66,7 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         ]
         future = self._executor.submit(joblib_batch, calls, *self.get_nested_backend())
         if callback:
-            future.add_done_callback(functools.partial(_complete, callback))
+            future.add_done_callback(functools.partial(_complete, callback, self._has_ended))
         return future
 
     apply_async = submit  # Its name before joblib 1.5.
@@ -84,6 +85,7 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
 
     def terminate(self) -> None:
         if self._executor:
+            self._has_ended.set()
             self._executor.shutdown(wait=False, cancel_futures=True)
         self._executor = None
         self.reset_batch_stats()
@@ -102,11 +104,11 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         return self._stored[id(value)]
 
 
-def _complete(callback: Any, future: Future[Any]) -> None:
-    """joblib (1.6) marks a batch as done a moment before it stores the result, and its reader may look in between."""
-    if not future.cancelled() and hasattr(callback, "_register_outcome"):
-        callback._result = future.exception() or future.result()
-    callback(future)
+def _complete(callback: Any, has_ended: threading.Event, future: Future[Any]) -> None:
+    """joblib (1.6) may count a batch that has outlived a failed call towards the next, which then ends too soon."""
+    with callback.parallel._lock:  # The next call takes it as it begins.
+        if not has_ended.is_set():
+            callback(future)
 
 
 def joblib_batch(calls: list[tuple[Any, Any, Any]], nested_backend: Any, nested_jobs: int | None) -> list[Any]:
