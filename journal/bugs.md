@@ -71,7 +71,8 @@ in which each showed.
 | A dropped copy stayed for ever once a cluster had fewer machines than copies | It was kept until the shard was at full strength | Collection, 30 of 20,000 |
 
 Two more each showed once in 94,000 seeds. Their causes were read from the traces, but the engine had changed by the time
-of the fixes, and the seeds no longer reached them. So neither fix has been seen to turn a failing run into a passing one.
+of the fixes, and the seeds no longer reached them. Each is now staged, by `a_lender_keeps_its_hold…` in the store and
+`a_primary_that_may_have_been_replaced…` in the node.
 
 - **A detached actor ended while it was held.** A shard gave a lender's hold back on the strength of its own borrow, which
   had not reached the owner yet. It now waits for the owner's answer.
@@ -292,7 +293,7 @@ simulator, with the same denser faults. Guarded by `a_replay_of_overlapping_call
 
 The engine ends such a stream with an error, and cancels its generator. If the job moved just then, its failure could overtake that
 end, and the reader was not told that the re-run had differed. No wrong item was shown. Whoever ends the job now sends the stream's
-end again. Found by the simulator (seed 736573, on `2c313de`). No test stages it.
+end again. Found by the simulator (seed 736573, on `2c313de`). Guarded by `a_stream_that_has_diverged_says_so…` in the store.
 
 ## A chain that was pinned to a dead node failed one link every ten seconds
 
@@ -356,7 +357,7 @@ Found with 39,360 simulators on 246 machines. See [congestion](congestion.md). G
 ## A reply could lend a blob that was found damaged in the same turn
 
 No value was wrong, and the real runtime would have waited for the repair. The reply is now taken back and its session ended, at no
-cost in retries. Found by `upwell-sim --dense --seeds 3164359`, and checked only on that seed.
+cost in retries. Found by `upwell-sim --dense --seeds 3164359`. Guarded by `no_reply_lends_a_blob…` in the node.
 
 ## A starting node could keep the damaged one of two files of a blob
 
