@@ -29,6 +29,12 @@ logs, or in three results of one task, still stopped the shard. A frame now ends
 written and at a start (not measured). The tests are `cluster/bad_bytes_in_one_record.py` and the one in `repair.rs`. The older tests, the simulator and the
 chaos run now also spoil two words, so that they still need the other copies.
 
-**Still open.** If more than a word of one record is bad on every disk, its shard waits for a backup or for `upwell declare-lost`, though each byte may be sound
-somewhere (`cluster/bad_stretches_in_one_record.py`). Nodes would have to exchange and compare unsound bytes, which was not tried. Such damage to the very
-last frames of a log looks like a torn write.
+**Several bad bytes of one record, on every disk.** The shard waited for a backup, though each byte was sound somewhere. Nodes now also send each other
+what they can make out in their damaged frames. Where another's version differs, a node tries those bytes, until its frame's checksum agrees (`disk/splice.rs`).
+The tests are `cluster/bad_stretches_in_one_record.py` and `an_entry_or_a_snapshot_that_is_damaged…` in the store. There is a new message, and no cost without damage.
+It takes one disk whose frame is damaged only within records, and in the same frame in no shard that others have whole. Otherwise the shard still waits, and says why.
+
+**The very end of a log** cannot be told from a torn write. An empty frame confirms all before it, 100 ms after the last sync. Damage from some record to the end,
+that frame included, leaves just the bytes that a power cut could have left in the middle of writing the record. So a node must take the shorter log, or never come
+back from a power cut. Wherever a confirmation is kept, the same holds of damage that takes it too. Such a disk is an old one: its node is not
+[sure](S6-machine-never-returns.md) of it, and the furthest copy leads. Data is lost only if every copy is struck so, which was never promised.

@@ -105,6 +105,17 @@ pub enum Mending {
     Want { gap: Position, tip: Position, snapshots: Vec<(Position, u64)> },
     /// Each entry comes with its predecessor.
     Have { entries: Vec<(Position, Entry)>, chunks: Vec<Chunk> },
+    /// What the sender has in damaged frames. Most of it may be sound.
+    Doubtful(Vec<Stretch>),
+}
+
+/// Some bytes of an entry's records, or of a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stretch {
+    pub at: Position,
+    pub is_snapshot: bool,
+    pub offset: u64,
+    pub bytes: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

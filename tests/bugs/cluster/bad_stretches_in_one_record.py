@@ -1,4 +1,4 @@
-# Bug S2: open.
+# Bug S2: fixed.
 """A task's three results are saved as one record. Sixteen bytes go bad on each of three disks, each in a different
 result, so every result still has two good copies. After a power cut their shard waits for ever.
 Right: all are read."""

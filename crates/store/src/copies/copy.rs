@@ -90,6 +90,7 @@ impl ShardCopy {
                 self.mend();
                 self.remains.as_ref().filter(|_| has_grown).map(Remains::request)
             }
+            Mending::Doubtful(_) => None,
         }
     }
 

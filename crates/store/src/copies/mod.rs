@@ -44,7 +44,7 @@ use upwell_protocol::{
     replication::{Body, Mending, Message, Position, SaveCondition},
 };
 
-use self::disk::{Found, Recovered, Wal};
+use self::disk::{DamagedFrame, Found, Piece, Recovered, Wal, stretch_of_chunk, stretch_of_entry};
 pub use self::disk::{Piece as LogPiece, format_of, has_damage};
 use self::{copy::ShardCopy, limits::STRANGERS_ASKED, timer::Timer};
 pub use self::{event::Event, limits::Limits, log::Contents};
@@ -63,6 +63,8 @@ pub struct Copies {
     wal: Wal,
     /// The files that were found may have held any copy.
     is_unreadable: bool,
+    /// Kept while any copy is damaged.
+    damaged_frames: Vec<DamagedFrame>,
     /// One for each shard that has no primary and is waiting to hear what this node has.
     offers: Vec<ShardChange>,
     offer_timer: Timer,
@@ -77,7 +79,7 @@ impl Copies {
     }
 
     pub fn with_limits(me: Peer, files: Files, blobs_on_disk: &[BlobId], now: Time, limits: Limits) -> Self {
-        let (wal, Recovered { copies: found, is_unreadable }) = Wal::open(files, limits);
+        let (wal, Recovered { copies: found, is_unreadable, damaged_frames }) = Wal::open(files, limits);
         let mut copies = BTreeMap::new();
         for &blob in blobs_on_disk {
             copies.entry(blob.owner()).or_insert_with(|| ShardCopy::empty(blob.owner(), limits)).found_blob(blob);
@@ -93,6 +95,7 @@ impl Copies {
             copies,
             wal,
             is_unreadable,
+            damaged_frames,
             offers: Vec::new(),
             offer_timer: Timer::default(),
             askings: 0,
@@ -165,14 +168,37 @@ impl Copies {
     pub fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
         let Some(copy) = self.copies.get_mut(&message.shard) else { return };
         self.due = Some(now);
-        let Body::Mending(mending) = message.body else { return copy.handle_message(from, message, &mut self.outbox) };
-        let was_damaged = copy.remains().is_some();
-        self.outbox.extend(copy.handle_mending(mending).map(|answer| send_mending(from, message.shard, answer)));
-        if let Some(view) = self.view.as_ref().filter(|_| was_damaged && copy.remains().is_none()) {
-            let offers =
-                self.offers.iter().map(ShardChange::subject).map(|(shard, _)| self.offer(shard, &view.shards[&shard]));
-            self.set_offers(now, offers.collect());
+        match message.body {
+            Body::Mending(mending) => self.handle_mending(now, from, message.shard, mending),
+            _ => copy.handle_message(from, message, &mut self.outbox),
         }
+    }
+
+    fn handle_mending(&mut self, now: Time, from: Peer, shard: ShardId, mending: Mending) {
+        let versions = match &mending {
+            Mending::Want { .. } => {
+                let of_frames = self.damaged_frames.iter().map(|frame| frame.stretches_of(shard).cloned().collect());
+                let doubtful = of_frames.filter(|stretches: &Vec<_>| !stretches.is_empty()).map(Mending::Doubtful);
+                self.outbox.extend(doubtful.map(|answer| send_mending(from, shard, answer)));
+                Vec::new()
+            }
+            Mending::Have { entries, chunks } => {
+                entries.iter().map(|(_, it)| stretch_of_entry(it)).chain(chunks.iter().map(stretch_of_chunk)).collect()
+            }
+            Mending::Doubtful(stretches) => stretches.clone(),
+        };
+        let mut mendings = vec![(shard, mending)];
+        self.damaged_frames.retain_mut(|frame| {
+            let repaired = frame.compare(from.node, shard, &versions);
+            repaired.map(|pieces| mendings.extend(pieces.into_iter().filter_map(as_mending))).is_none()
+        });
+        for (shard, mending) in mendings {
+            let answer = self.copies.get_mut(&shard).and_then(|copy| copy.handle_mending(mending));
+            self.outbox.extend(answer.map(|answer| send_mending(from, shard, answer)));
+        }
+        let Some(view) = &self.view else { return };
+        let offers = self.offers.iter().map(|offer| offer.subject().0).map(|it| self.offer(it, &view.shards[&it]));
+        self.set_offers(now, offers.collect());
     }
 
     /// Some file of the log is damaged. The copies are whole in memory, so they are written again.
@@ -426,7 +452,9 @@ impl Copies {
         self.wal.write(now, durability, events);
         // A damaged log may be all that is left of a shard.
         let is_awaited = self.offers.iter().any(|offer| matches!(offer, ShardChange::Offer { reach: None, .. }));
-        self.wal.spare_found_files(is_awaited || self.copies.values().any(|copy| copy.remains().is_some()));
+        let is_damaged = self.copies.values().any(|copy| copy.remains().is_some());
+        self.wal.spare_found_files(is_awaited || is_damaged);
+        self.damaged_frames.retain(|_| is_damaged);
         self.wal.remove_before(self.copies.values().filter_map(|copy| copy.scribe.needs_from()).min(), events);
     }
 }
@@ -439,6 +467,15 @@ pub fn read_logs(files: Files) -> BTreeMap<ShardId, Contents> {
     };
     let found = Wal::open(files, Limits::default()).1.copies;
     found.into_iter().filter_map(|(shard, found)| Some((shard, contents(found)?))).collect()
+}
+
+fn as_mending(piece: Piece) -> Option<(ShardId, Mending)> {
+    let (shard, entries, chunks) = match piece {
+        Piece::Entry { shard, after, entry } => (shard, vec![(after, entry)], Vec::new()),
+        Piece::Chunk { shard, chunk, .. } => (shard, Vec::new(), vec![chunk]),
+        Piece::Anchor { .. } | Piece::Tips(_) | Piece::Sums(_) => return None,
+    };
+    Some((shard, Mending::Have { entries, chunks }))
 }
 
 fn send_mending(to: Peer, shard: ShardId, mending: Mending) -> Event {

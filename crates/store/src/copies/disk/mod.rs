@@ -9,6 +9,7 @@ mod frame;
 mod recovery;
 mod repair;
 mod scribe;
+mod splice;
 mod wal;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use upwell_protocol::replication::{Chunk, Entry, Position};
 use upwell_protocol::{Files, ShardId};
 
 pub use self::recovery::{Found, Recovered, has_damage};
+pub use self::splice::{DamagedFrame, stretch_of_chunk, stretch_of_entry};
 pub use self::{scribe::Scribe, wal::Wal};
 
 /// A place in the write-ahead log. Addresses only rise, so they serve as the tickets of syncs.

@@ -11,7 +11,7 @@ use upwell_protocol::replication::{Chunk, Entry, Position};
 use upwell_protocol::{Files, ShardId, codec};
 
 use super::frame::{self, Frame, HEADER_BYTES};
-use super::{Address, Piece};
+use super::{Address, DamagedFrame, Piece};
 use crate::copies::log::{Log, Snapshot};
 use crate::copies::remains::Remains;
 
@@ -20,6 +20,7 @@ pub struct Recovered {
     pub copies: BTreeMap<ShardId, Found>,
     /// There are files, but they do not even say which copies they held.
     pub is_unreadable: bool,
+    pub damaged_frames: Vec<DamagedFrame>,
 }
 
 pub enum Found {
@@ -34,6 +35,14 @@ pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<S
     let synced_by_life = synced_by_life(&frames);
     let (damage, tears): (Vec<_>, Vec<_>) =
         holes.into_iter().partition(|&hole| hole < synced_in(&synced_by_life, hole));
+    let bytes_of = |hole: Address| {
+        let next =
+            frames.get(frames.partition_point(|(at, _)| *at < hole)).filter(|(at, _)| at.segment == hole.segment);
+        let segment = segments.get(&hole.segment)?;
+        Some(segment.slice(hole.offset as usize..next.map_or(segment.len(), |(at, _)| at.offset as usize)))
+    };
+    let damaged_frames = damage.iter().filter_map(|&hole| Some(DamagedFrame::all_in(bytes_of(hole)?, hole)));
+    let damaged_frames = damaged_frames.flatten().collect();
     let mut last_damage = damage.last().copied();
     let (mut shards, mut tips) = (BTreeMap::new(), None);
     for (at, frame) in frames {
@@ -60,7 +69,7 @@ pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<S
             copies.insert(shard, Found::Damaged(pieces.into_remains(tip)));
         }
     }
-    (Recovered { copies, is_unreadable }, tips)
+    (Recovered { copies, is_unreadable, damaged_frames }, tips)
 }
 
 /// Whether these consecutive files of a log lack anything that they say was synced.

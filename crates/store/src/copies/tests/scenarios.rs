@@ -4,7 +4,7 @@ use upwell_protocol::{DiskSpace, Durability, Duration, Lsn, NodeId, ShardId, cod
 
 use super::machine::{Machine, Record};
 use super::world::{LIMITS, World};
-use crate::copies::{has_damage, read_logs};
+use crate::copies::{Contents, has_damage, read_logs};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -389,6 +389,33 @@ fn damage_on_every_disk_loses_nothing_of_which_any_has_a_sound_copy() {
         assert_eq!(saved(&world), before);
     }
     assert!(mendings > 0);
+}
+
+#[test]
+fn an_entry_or_a_snapshot_that_is_damaged_in_other_bytes_on_every_disk_is_put_together() {
+    let mut mendings = [0; 2];
+    for seed in 0..200 {
+        let mut world = World::new(seed, 3, 2, 3, Durability::Disk);
+        write_and_settle(&mut world, 20 + seed as usize / 2);
+        let before = saved(&world);
+        (0..3).for_each(|at| world.lose_power(at));
+        let Contents { snapshot, batches, .. } = read_logs(world.machines[0].disk.image()).remove(&SHARD).unwrap();
+        let whole = if seed % 2 == 0 { snapshot } else { batches.into_iter().max_by_key(|it| it.len()) };
+        let Some(struck) = whole.as_ref().and_then(|whole| whole.get(..48)) else { continue };
+        for (at, machine) in world.machines.iter_mut().enumerate() {
+            for file in machine.disk.files.values_mut() {
+                while let Some(start) = file.windows(struck.len()).position(|bytes| bytes == struck) {
+                    file[start + 20 * at..][..8].iter_mut().for_each(|byte| *byte ^= 0x55);
+                }
+            }
+        }
+        let is_needed = world.machines.iter().all(|it| !read_logs(it.disk.image()).contains_key(&SHARD));
+        mendings[seed as usize % 2] += u32::from(is_needed);
+        (0..3).for_each(|at| world.restart(at));
+        world.settle();
+        assert_eq!(saved(&world), before);
+    }
+    assert!(mendings.iter().all(|count| *count > 10), "{mendings:?}");
 }
 
 #[test]
