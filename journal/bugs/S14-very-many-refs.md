@@ -19,7 +19,10 @@ on such a list may be overrun while its parts keep finishing.
 **The turns that were left.** A call with 2.5 million arguments took one turn of 4 s, and still stopped node after node. No list of bounds would be
 complete, so the false verdict is gone instead. A thread watches the loop. While one turn has lasted over half a second and is still using the CPU,
 it tells the voters, and the leader takes that as an answer (`runtime/src/net/vouching.rs`). The test is `cluster/long_turn_stops_node_after_node.py`.
-That costs a thread which wakes five times a second, and a new `Hello`. A loop that spins for ever is now found after 20 s, and not after two.
+That costs a thread which wakes five times a second, and a new `Hello`.
 
-**Still open.** All else on that node waits for such a turn, and one of over `--longest-timeout-s` is still taken for a death. That takes some ten million
-arguments, and too much memory for a test.
+**A turn of over `--longest-timeout-s`** was still taken for a death, at some ten million arguments. Now a loop that has at least a tenth of a core is spoken for
+up to ten minutes, which no request that fits in memory takes. With both timeouts at 1 s, the program above had stopped node after node, and now ends after one turn of
+4.8 s. The test is `a_turn_may_outlast_the_longest_timeout…` in the runtime.
+
+**Cost.** All else on that node waits for such a turn. A loop that spins for ever is found after ten minutes, and not after two seconds.

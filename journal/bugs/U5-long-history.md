@@ -14,5 +14,6 @@
 that is over 512 bytes now goes to the store, and that run loses no node. It is too slow to keep, so its test is
 `test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many`.
 
-**Still open.** The history of a task that can have no savepoint moves as one letter, however many calls it has. No program shows harm from that: on one busy machine, a task
-had not made 600,000 calls after three minutes, which is as long as one of these may take.
+**A history of millions of calls** is read back in one turn. That no longer gets a node taken for dead, since [a busy loop is spoken for](S14-very-many-refs.md),
+and S14's tests guard that. A task that had made two million calls lost its node, with both timeouts at 1 s. No other node was lost, the longest turn took
+0.75 s, and each call was applied once. That took 95 s on a busy machine, so it is not a test.

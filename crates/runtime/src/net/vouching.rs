@@ -15,6 +15,10 @@ use crate::os::threads::{self, Priority};
 
 /// How often the voters are told, in the time that a suspect has to answer.
 const CALLS_PER_VERDICT: u32 = 3;
+/// No request that fits in memory takes so long, so this is a loop that will never end.
+const ENDLESS_TURN: Duration = Duration::from_secs(600);
+/// A loop that has less than this part of a core is starved or thrashing, and its work is better done elsewhere.
+const LEAST_SHARE_RATIO: u32 = 10;
 
 /// The loop's end. Dropping it ends the thread.
 pub struct Voucher {
@@ -52,15 +56,20 @@ impl Voucher {
     }
 }
 
-/// A loop that is stuck in the kernel is not spoken for, and one that never ends only up to the longest timeout.
+/// A loop that is stuck in the kernel is not spoken for, and one that hardly runs only up to the longest timeout.
+fn is_busy(turn: Duration, used: Duration, within: Duration, timeouts: Timeouts) -> bool {
+    let least = if turn < timeouts.longest { Duration::ZERO } else { within / LEAST_SHARE_RATIO };
+    (timeouts.suspicion() / 2..ENDLESS_TURN.max(timeouts.longest)).contains(&turn) && used > least
+}
+
 fn watch(shared: &Weak<Shared>, cpu: ThreadClock, me: Peer, tls: &Tls, timeouts: Timeouts) {
-    let long_turns = timeouts.suspicion() / 2..timeouts.longest;
+    let gap = timeouts.verdict() / CALLS_PER_VERDICT;
     loop {
         let used = cpu.read();
-        thread::sleep(timeouts.verdict() / CALLS_PER_VERDICT);
+        thread::sleep(gap);
         let Some(shared) = shared.upgrade() else { return };
         let began = shared.turn_began.load(Relaxed);
-        if began > 0 && long_turns.contains(&(clock::now() - Time(began))) && cpu.read() > used {
+        if began > 0 && is_busy(clock::now() - Time(began), cpu.read() - used, gap, timeouts) {
             let voters = shared.voters.lock().unwrap().clone();
             for voter in voters.into_iter().filter(|voter| *voter != me.address) {
                 let tls = tls.clone();
@@ -76,4 +85,17 @@ fn tell(voter: SocketAddr, me: Peer, tls: &Tls, timeout: Duration) -> Result<(),
     stream.flush()?;
     // To hang up first might reset the connection before it is read.
     Ok(stream.read(&mut [0]).map(drop)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_may_outlast_the_longest_timeout_as_long_as_it_gets_on() {
+        let ms = Duration::from_millis;
+        let is_busy = |(turn_s, used_ms): (u64, u64)| is_busy(ms(1000 * turn_s), ms(used_ms), ms(200), Timeouts::USUAL);
+        assert_eq!([(5, 1), (100, 100)].map(is_busy), [true; 2]);
+        assert_eq!([(0, 200), (5, 0), (100, 1), (1000, 200)].map(is_busy), [false; 4]);
+    }
 }
