@@ -9,4 +9,5 @@ what the call had read.
 
 **Tests.** `admitted/skipped_checkpoint_kills_actor.py`.
 
-**Cost.** An actor whose checkpoint never fits answers nothing more until room is made.
+**Still open.** An actor whose checkpoint never fits answers nothing more until room is made (`admitted/reply_waits_for_room_for_ever.py`). Its call should raise
+`OutOfDiskError`. But the call has taken effect, on inputs that only the checkpoint has, so the actor would have to go back to its last one. That was not tried.

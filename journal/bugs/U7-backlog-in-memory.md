@@ -12,4 +12,5 @@ re-run that finds another backlog still matches its history.
 
 **Cost.** There is a new reply. A put and a file for each such submission (not measured).
 
-**Left.** The jobs themselves are still in memory, at up to about 1 kB each. If none finishes, each producer adds at most 4,096 a second.
+**Still open.** The jobs themselves are still in memory, at up to about 1 kB each. If none finishes, each producer adds at most 4,096 a second
+(`durability/stuck_backlog_grows_without_end.py`). To stop or refuse a producer would break a program whose backlog waits for it, so the jobs would have to go to disk. That was not tried.
