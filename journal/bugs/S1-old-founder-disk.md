@@ -32,6 +32,11 @@ would have changed the log's format, and still needed a rule for which state win
 - A driver that had outlived the power cut went back to the fork, and was told that its session was lost. It now takes no view that lacks a
   member, and resumes at no restarted node that has such a view (`cluster/driver_meets_old_founder_disk.py`). That costs a view at each resumption.
 
-**Still open.** A founder on its first disk that hears from nobody cannot know that it is old. If a new machine joins it meanwhile, the two
-answer as an empty cluster until they meet a node of the true one. Until then a new driver or a command may reach either
-(`cluster/old_founder_disk_answers_alone.py`). Its disk is just that of a new cluster whose only node has restarted, so no rule can tell the two apart.
+**The founder answered alone meanwhile.** Until it met a node of the true cluster, a new driver or a command found an empty one. A node's
+[watermarks](S6-machine-never-returns.md) now name some other nodes of its last view, and a founder whose disk says that it is alone first hears from all of those
+(`cluster/killed_founder_on_old_disk_waits.py`). The cost: to restore a backup from when the cluster had one node, start the later ones empty, or reboot.
+
+**Still open.** After a reboot there are no watermarks (`cluster/old_founder_disk_answers_alone.py`), and no rule can do without them. Take a cluster of one
+whose node restarts, and a founder that boots from a copy of that very disk while all who joined later are silent. The two have the same disk, memory and
+arguments, and hear nothing. The first must answer, so the second does. With an [empty disk](S3-second-cluster.md) the same holds even without a reboot,
+for an operator who has deleted every folder to begin anew. Nothing of the true cluster is lost. Naming another node with `--join` tells the two apart.

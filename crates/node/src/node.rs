@@ -48,15 +48,20 @@ enum Stage {
 
 impl Node {
     pub fn new(config: Config, disk: DiskImage, now: Time) -> Self {
-        let Config { info, found, contacts, seed, limits, replays_go_first } = config;
+        let Config { info, found, mut contacts, seed, limits, replays_go_first } = config;
         let me = info.peer;
         // Whatever is there belongs to a cluster, even if the record of which has gone.
         let found = found.filter(|_| disk.log.is_empty() && disk.blobs.is_empty());
         let copies = Copies::with_limits(me, disk.log, &disk.blobs, now, limits);
         let watermarks = Watermarks::new(me.incarnation, &disk.watermarks, copies.reaches(), &disk.coordinator);
+        contacts.extend(watermarks.contacts());
         let coordinator = Coordinator::new(info, found, contacts, disk.coordinator, limits.timeouts, seed, now);
         let mut outbox = Outbox::new(me);
         outbox.push(Output::Watermarks(watermarks.encode()));
+        if watermarks.lives().len() == 1 && !watermarks.contacts().is_empty() {
+            let others = watermarks.contacts();
+            outbox.push(Output::Log(format!("this disk lacks some of what the node had, so it asks {others:?} first")));
+        }
         Node {
             coordinator: coordinator.heir_of(watermarks.lives()),
             global: Global::default(),
@@ -389,7 +394,9 @@ impl Node {
     /// Returns whether there is a view.
     fn handle_view(&mut self, now: Time) -> bool {
         let Some(view) = self.coordinator.view().cloned() else { return false };
-        let (me, commons) = (self.id(), &mut self.commons);
+        let me = self.id();
+        self.change_watermarks(|watermarks| watermarks.note_view(me, &view));
+        let commons = &mut self.commons;
         let before = commons.view.replace(view.clone());
         event_log::describe_view(commons.outbox.me, before.as_deref(), &view, &mut commons.chronicle.unlogged);
         commons.chronicle.note_view(now, me, before.as_deref(), &view);

@@ -4,15 +4,16 @@
 //! in its machine's memory, where no copy of the disk has it. A life that finds these *watermarks*, and a disk that
 //! reaches them, has all that its *forebears* had. After the machine has restarted there are none, and nothing is known.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::replication::Position;
-use upwell_protocol::{DiskOp, Files, Incarnation, ShardId, codec};
+use upwell_protocol::{DiskOp, Files, Incarnation, NodeId, ShardId, View, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const LIVES_KEPT: usize = 64;
+const CONTACTS_KEPT: usize = 8;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Watermarks {
@@ -21,6 +22,8 @@ pub struct Watermarks {
     copies: BTreeMap<ShardId, Position>,
     /// The checksum of the coordinator's file as it was last synced and of each later write, with its sync's ticket.
     records: Vec<(u64, u64)>,
+    /// Other nodes of its last view. A founder whose disk is from before they joined must hear from them first.
+    contacts: Vec<SocketAddr>,
 }
 
 impl Watermarks {
@@ -33,7 +36,17 @@ impl Watermarks {
         let mut lives = if is_reached { left.lives } else { Vec::new() };
         lives.push(me);
         lives.drain(..lives.len().saturating_sub(LIVES_KEPT));
-        Watermarks { lives, copies, records }
+        let contacts = if records.is_empty() { Vec::new() } else { left.contacts };
+        Watermarks { lives, copies, records, contacts }
+    }
+
+    pub fn contacts(&self) -> &[SocketAddr] {
+        &self.contacts
+    }
+
+    pub fn note_view(&mut self, me: NodeId, view: &View) {
+        let others = view.living_nodes().map(|info| info.peer).filter(|peer| peer.node != me);
+        self.contacts = others.take(CONTACTS_KEPT).map(|peer| peer.address).collect();
     }
 
     pub fn lives(&self) -> &[Incarnation] {

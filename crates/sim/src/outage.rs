@@ -50,7 +50,8 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
     sim.run_until(Duration::from_secs(3), |sim| sim.activity().requests >= requests)?;
 
     let gone = Some(rng.below(machines)).filter(|gone| old.is_none_or(|old| old != *gone && machines > 3));
-    let how = rng.pick(&[Death::PowerLost, Death::Killed]);
+    // A founder that was only killed knows its first disk for what it is, and makes no fork.
+    let how = if rng.percent(if damage == Damage::First { 10 } else { 50 }) { Death::Killed } else { Death::PowerLost };
     // In place of a machine that is gone.
     let second_old = gone.filter(|_| old.is_some() && damage == Damage::Old && machines > 3 && rng.percent(50));
     let gone = gone.filter(|_| second_old.is_none());
