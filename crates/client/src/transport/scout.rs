@@ -2,6 +2,7 @@
 //! A primary that does not answer is asked through another node, since it may be only the link to it that is broken.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -21,6 +22,8 @@ pub const READY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a preferred node may keep a new driver from one that is ready.
 const PREFERENCE_GRACE: Duration = Duration::from_millis(200);
 const ROUND: Duration = Duration::from_millis(100);
+/// A node hangs up on all its callers when it begins another life. Whatever does so more often is no node.
+const HANG_UPS_BORNE: usize = 5;
 const NODES_PER_ROUND: usize = 4;
 const NODES_PER_PROBE: usize = 2;
 
@@ -67,8 +70,13 @@ impl Scout {
         endpoints.sort_by_cached_key(|endpoint| !is_on_this_machine(*endpoint));
         let tls = Tls::new(&key);
         let deadline = Instant::now() + READY_TIMEOUT;
+        let mut hang_ups = 0..HANG_UPS_BORNE;
         while Instant::now() < deadline {
-            if let Some((endpoint, report, view)) = host.block(|| choose(&endpoints, &tls)).map_err(unreachable)? {
+            let chosen = match host.block(|| choose(&endpoints, &tls)) {
+                Err(error) if is_hang_up(&error) && hang_ups.next().is_some() => None,
+                chosen => chosen.map_err(unreachable)?,
+            };
+            if let Some((endpoint, report, view)) = chosen {
                 let mut scout = Scout {
                     tls: tls.clone(),
                     alarm: alarm.clone(),
@@ -242,7 +250,9 @@ fn choose(endpoints: &[SocketAddr], tls: &Tls) -> Result<Option<(SocketAddr, Rep
                 Ok(Some((endpoint, report, view)))
             }
             (Err(_), Ok(_)) => Ok(None),
-            (Err(earlier), Err(error)) if !earlier.is_mismatch() => Err(error),
+            (Err(earlier), Err(error)) if error.is_mismatch() || !(earlier.is_mismatch() || is_hang_up(&earlier)) => {
+                Err(error)
+            }
             (best, _) => best,
         };
         if matches!(&best, Ok(Some((chosen, ..))) if unheard.iter().all(|other| rank(*other) > rank(*chosen))) {
@@ -254,4 +264,8 @@ fn choose(endpoints: &[SocketAddr], tls: &Tls) -> Result<Option<(SocketAddr, Rep
 
 fn is_on_this_machine(endpoint: SocketAddr) -> bool {
     UdpSocket::bind((endpoint.ip(), 0)).is_ok()
+}
+
+fn is_hang_up(error: &upwell_link::Error) -> bool {
+    matches!(error, upwell_link::Error::Io(cause) if [BrokenPipe, ConnectionReset, UnexpectedEof].contains(&cause.kind()))
 }

@@ -31,6 +31,13 @@ fn an_address_without_a_fingerprint_is_enough_for_a_user_who_has_the_key() {
 }
 
 #[test]
+fn a_node_that_hangs_up_as_it_begins_another_life_is_asked_again() {
+    let node = Node::alone(Place::Elsewhere, Durability::Disk);
+    node.is_restarting.store(true, std::sync::atomic::Ordering::Relaxed);
+    node.driver();
+}
+
+#[test]
 fn a_dead_address_is_an_error() {
     let dead = Node::start(1, Place::Elsewhere);
     assert!(matches!(

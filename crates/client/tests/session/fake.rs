@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::os::{fd::AsFd, unix::fs::FileExt};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::{env, thread, time::Duration};
 
@@ -44,6 +45,8 @@ pub struct Node {
     pub memory: Arc<File>,
     /// `None` while the node pretends to be dead.
     view: Arc<Mutex<Option<View>>>,
+    /// It hangs up on its next caller.
+    pub is_restarting: Arc<AtomicBool>,
     arrivals: Mutex<mpsc::Receiver<(Hello, Wire)>>,
 }
 
@@ -55,7 +58,8 @@ impl Node {
         memory.set_len(1 << 30).unwrap();
         let (arrived, arrivals) = mpsc::channel();
         let arrivals = Mutex::new(arrivals);
-        let node = Node { peer, socket: unix::fresh_name(), memory: memory.clone(), view: Arc::default(), arrivals };
+        let (socket, view, is_restarting) = (unix::fresh_name(), Arc::default(), Arc::default());
+        let node = Node { peer, socket, memory: memory.clone(), view, is_restarting, arrivals };
 
         let (view, socket) = (node.view.clone(), node.socket.clone());
         let admit = move |stream: Box<dyn Stream>| {
@@ -81,9 +85,9 @@ impl Node {
                 }
             });
         }
-        let tls = Tls::new(&KEY);
+        let (tls, is_restarting) = (Tls::new(&KEY), node.is_restarting.clone());
         thread::spawn(move || {
-            for stream in tcp.incoming().flatten() {
+            for stream in tcp.incoming().flatten().filter(|_| !is_restarting.swap(false, Relaxed)) {
                 stream.set_read_timeout(Some(PATIENCE)).unwrap();
                 admit(Box::new(StreamOwned::new(tls.accept(), stream)));
             }
