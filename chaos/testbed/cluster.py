@@ -90,6 +90,11 @@ class Node:
     def is_frozen(self) -> bool:
         return self.running() and psutil.Process(self.pid).status() == psutil.STATUS_STOPPED
 
+    def lose_shared_memory(self) -> None:
+        """What it finds there would tell it that its machine has not restarted."""
+        for path in Path("/dev/shm").glob(f"upwell-*/*-{self.id}"):
+            path.unlink()
+
     def reap(self) -> None:
         """After a signal that ends it."""
         if self._process:

@@ -280,7 +280,7 @@ class Faults:
         self.cluster.start(nodes)
 
     def _powerless(self, nodes: list[Node]):
-        """Peers hear no goodbye from the kernel, and what was not synced is lost."""
+        """Peers hear no goodbye from the kernel, and what was not synced is lost, as is shared memory."""
         hosts = [node.host for node in nodes]
         with self.network.one_way(hosts, self.network.hosts):
             self.cluster.kill(nodes)
@@ -288,6 +288,7 @@ class Faults:
                 node.disk.fail()
             for node in nodes:
                 node.disk.remount()
+                node.lose_shared_memory()
             yield nodes
         self.cluster.start(nodes)
 

@@ -18,6 +18,7 @@ def enter(module: str) -> None:
     """Starts this program again inside, unless it is there already."""
     if os.environ.get(INSIDE):
         sh("mount", "-t", "tmpfs", "chaos", "/run")  # Where `ip` keeps namespaces, and where the disks will be.
+        sh("mount", "-t", "tmpfs", "chaos", "/dev/shm")
         return
     again = [sys.executable, "-m", module, *sys.argv[1:]]
     if os.geteuid() != 0:
