@@ -1,5 +1,6 @@
 """Actors with threads, through the loss of their node: the same state, each call made once, and threads that go on."""
 
+import asyncio
 import collections
 import itertools
 import os
@@ -332,6 +333,50 @@ def test_a_replay_that_cannot_follow_its_turns_names_the_method(testbed, on_dive
         with pytest.raises(ActorDiedError, match="share state only under a lock"):
             get(moody.__ray_ready__.remote())
     assert "nap ended sooner than before" in until(testbed.warnings)[0]
+
+
+def test_the_timers_of_a_threads_own_event_loop_fire_between_the_same_calls(testbed):
+    @remote
+    class Ticker:
+        def __init__(self):
+            self.ticks = 0
+            threading.Thread(target=lambda: asyncio.run(self.tick()), daemon=True).start()
+
+        async def tick(self):
+            while True:
+                await asyncio.sleep(0.01)
+                self.ticks += 1
+
+        def read(self):
+            return self.ticks
+
+    ticker = Ticker.remote()
+    until(lambda: get(ticker.read.remote()) > 20)
+    testbed.kill_node_of("Ticker")
+    ticks = get(ticker.read.remote(), timeout=50)
+    assert ticks > 20
+    until(lambda: get(ticker.read.remote()) > ticks)
+
+
+def test_a_threads_own_event_loop_may_use_an_executor(testbed):
+    @remote
+    class Client:
+        def __init__(self):
+            self.loop, self.times = asyncio.new_event_loop(), []
+            threading.Thread(target=self.loop.run_forever, daemon=True).start()
+
+        async def fetch(self):
+            await asyncio.gather(*(asyncio.to_thread(time.sleep, 0.002) for _ in range(3)))
+            return time.time()
+
+        def ask(self):
+            self.times.append(asyncio.run_coroutine_threadsafe(self.fetch(), self.loop).result())
+            return self.times
+
+    client = Client.remote()
+    times = get([client.ask.remote() for _ in range(100)])[-1]
+    testbed.kill_node_of("Client")
+    assert get(client.ask.remote(), timeout=50)[:-1] == times
 
 
 def test_each_call_is_replayed_on_the_thread_that_it_had(testbed):

@@ -21,7 +21,7 @@ from upwell._worker.overlap.resting import Place, is_held_by
 from upwell._worker.overlap.turns import Turns
 
 # These have had no effect for as long as they wait.
-_WAITS = {each.__code__ for each in (asyncio.sleep, asyncio.Event.wait, asyncio.Queue.get)}
+_WAITS = {each.__code__ for each in (asyncio.tasks.sleep, asyncio.Event.wait, asyncio.Queue.get)}
 _PUT = asyncio.Queue.put.__code__
 
 

@@ -11,6 +11,7 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from upwell._native import Recorder, Tape
+from upwell._worker.overlap import own_loops
 from upwell._worker.overlap.positions import Trap
 from upwell._worker.overlap.script import INPUTS, PREEMPTION, READING, RETURN, TURN, Entry, Lane, Part, Point
 from upwell._worker.overlap.spawning import here
@@ -130,11 +131,14 @@ class Strand:
         self.trap.clear()
         here.strand, self.is_over, self.request = None, True, False
         del self.turns.strands[self.name]
+        self.turns.loose.discard(self)
         self.turns.wake_waiters(self)
         self.turns.release(self)
 
     def child(self, label: str, *, is_pooled: bool = False) -> Strand:
         self.reach()
+        if not is_pooled:
+            own_loops.intercept()
         name = hashlib.blake2b(b"%s %d" % (self.name, self.point[0]), digest_size=_NAME_BYTES).digest()
         return Strand(self.turns, name, label, is_pooled=is_pooled)
 
@@ -209,6 +213,7 @@ class Strand:
 
     def _mark(self) -> None:
         self.record_inputs()
+        self._record_others_inputs()
         if self._handed_over_here():
             self.turns.release(self)
             self.turns.take(self, TURN, is_mark=True)
@@ -218,8 +223,13 @@ class Strand:
     def pin_reply(self) -> None:
         """A replay of a step that has finished lets no new turn in anyway."""
         self.reach()
-        if self.loop:
-            self._mark()
+        self._mark() if self.loop else self._record_others_inputs()
+
+    def _record_others_inputs(self) -> None:
+        if self.turns.loose:
+            with self.turns.mutex:
+                for each in list(self.turns.loose):
+                    each.record_inputs()
 
     def read(self, value: float) -> float:
         """What an earlier run read here, if it did."""

@@ -89,6 +89,8 @@ class Turns:
         """Those that wait for a turn, and since when."""
         self.waiters: dict[int, collections.deque[Strand]] = {}
         """By the `id` of what they wait for."""
+        self.loose: set[Strand] = set()
+        """Those that may show others what they have read without having had a turn."""
         self.private_methods: set[str] = set()
         """Those that begin with long work and then take a lock, which shows that the work itself needs none."""
         self.has_one_core = False
@@ -106,7 +108,7 @@ class Turns:
         strand.is_finished = run.finished and not self.script.is_abandoned
         strand.begin(lane)
         if strand.label in self.private_methods:
-            self._set_free(strand)
+            self.set_free(strand)
 
     def take(self, strand: Strand, kind: int, detail: Any = None, *, is_mark: bool = False) -> Any:
         """Waits for a turn. Returns `detail`, or what stood for that in the run which is being replayed.
@@ -314,7 +316,7 @@ class Turns:
         self.script.record(PREEMPTION, holder.name, holder.point, (position, is_free))
         self._preempt(holder)
 
-    def _set_free(self, strand: Strand) -> None:
+    def set_free(self, strand: Strand) -> None:
         """Lets it run up to its next synchronisation point without a turn."""
         with self.mutex:
             if self.holder is strand and not (self.script.turns or strand.part.turns or strand.is_finished):
