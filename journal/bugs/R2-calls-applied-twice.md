@@ -45,13 +45,14 @@ If it was a cold cache after all, the logged call comes, and refutes that.
 
 Each costs one or two more attempts, as far as the first difference, and none of them is a retry.
 
-**Children.** A child with other arguments ran anew, and its calls were applied twice (`child_with_noise_repeats_calls.py`). One that is given a handle, has captured one
+**Children.** A child with other arguments ran anew, and its calls were applied twice (`child_with_noise_repeats_calls.py`). One that is given a handle, even in a value that its parent has put (`child_with_hidden_handle_repeats_calls.py`), has captured one
 or names `get_actor` now has a call site, like a call. Any other still runs anew, so that its result agrees with its arguments ([R3](R3-result-of-another-call.md)).
 To run it anew with the old child's history was rejected: that history is dropped when the child ends, in another shard.
 
 Still open, and all warned of:
 
-- A child that reaches an actor in another way, such as through a ref, or whose code or environment has the noise (`child_with_hidden_handle_repeats_calls.py`).
+- A child that reaches an actor in another way, such as through another task's result, or whose code or environment has the noise (`child_with_handle_in_a_result_repeats_calls.py`).
+  That result may not exist yet when the child is submitted.
 - Noise with so few values that it hits on a logged one by chance, where none was logged twice. It is taken for another order, and its calls are new.
 - Small noise in the call of an actor that has threads, which cannot be begun again alone.
 

@@ -11,6 +11,7 @@ from upwell._ids import TaskID
 from upwell._native import ObjectRef, unpickle_all
 from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
+from upwell._submission import note_put
 from upwell.exceptions import GetTimeoutError, RaySystemError
 
 if TYPE_CHECKING:
@@ -28,7 +29,8 @@ def put(value: T, *, _owner: object = None) -> ObjectRef[T]:
         payload = dumps(value)
     except Exception as error:
         raise unpicklable(f"the {type(value).__name__} passed to put()", error) from error
-    return session.put(payload)
+    note_put(ref := session.put(payload), payload)
+    return ref
 
 
 @overload

@@ -20,6 +20,9 @@ _SUBJECTS = range(-1 << 15, 1 << 15)
 _LONGEST_NAME = 15
 _IS_NUMBERED = 1 << 15
 """Marks an integer that goes with other arguments, and so may be only their serial number."""
+_MAX_PUTS = 1024
+
+_puts_with_handles: dict[bytes, None] = {}
 
 
 def subject_of(arguments: tuple[Any, ...]) -> int:
@@ -37,7 +40,19 @@ def subject_of(arguments: tuple[Any, ...]) -> int:
 
 
 def has_handles(payload: Outgoing) -> bool:
-    return type(payload) is tuple and any(ref._is_actor for ref in payload[3])
+    """Or refs to values that this process has put, and that have any."""
+    return type(payload) is tuple and any(ref._is_actor or ref._id in _puts_with_handles for ref in payload[3])
+
+
+def needs_handles(needs: list[ObjectRef[Any]]) -> bool:
+    return bool(_puts_with_handles) and any(ref._id in _puts_with_handles for ref in needs)
+
+
+def note_put(ref: ObjectRef[Any], payload: Outgoing) -> None:
+    if process.is_worker and has_handles(payload):
+        _puts_with_handles[ref._id] = None
+        if len(_puts_with_handles) > _MAX_PUTS:
+            _puts_with_handles.pop(next(iter(_puts_with_handles.copy())), None)
 
 
 def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Outgoing, list[ObjectRef[Any]]]:

@@ -10,7 +10,7 @@ from upwell._code import Code, name_of
 from upwell._native import Recipe
 from upwell._process import Attachment, attached, process
 from upwell._signature import Signature, parameters_of
-from upwell._submission import Remote, has_handles, pack, subject_of, submit_many
+from upwell._submission import Remote, has_handles, needs_handles, pack, subject_of, submit_many
 
 _task_launch_hook: Callable[..., None] | None = None
 
@@ -44,7 +44,9 @@ class RemoteFunction(Remote):
             prepared = self._prepared = attachment.program.token, self._recipe(attachment)
         payload, needs = pack(self.__name__, args, kwargs)
         # Were such a task run anew for a little noise in its arguments, its calls would be applied twice.
-        is_like_a_call = process.is_worker and (self._code.reaches_actors or has_handles(payload))
+        is_like_a_call = process.is_worker and (
+            self._code.reaches_actors or has_handles(payload) or needs_handles(needs)
+        )
         subject = subject_of((*args, *kwargs.values())) if is_like_a_call else None
         return attachment.session.submit(prepared[1], payload, needs, subject)
 

@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """A task gives each of 60 children a token that a C library drew, and a ref to a list of actors. Nothing shows that the
 children call one, so after a node kill the early ones run anew, and the actor has their rows twice."""
 
