@@ -13,6 +13,9 @@ Any other piece is run again, since later ones may need what it left in its proc
 if nobody waited for that. Now the error is logged like a result, and the source's stand-in ends as it did.
 The tests are `test_a_piece_that_has_changed_a_file_and_then_failed_is_not_run_again` and `test_a_pipeline_is_run_once_though_its_source_has_failed_unseen`.
 
+**Other results.** A piece that was run again read the time afresh, or was given another process and drew other numbers, and that ended an actor (`pool_draws_other_numbers.py`).
+Its result is now logged too, up to 1 MB, and a replay is given that.
+
 **Tests.** `test_pipelines_and_the_commands_of_asyncio_are_run_once`, `test_what_a_pool_of_processes_has_changed_is_not_changed_again`, and `piped_commands` in `chaos/ordinary`.
 
 **Cost.** A save for each such command or piece. The end of a pipeline waits up to 0.2 s for a child that nobody has waited for.

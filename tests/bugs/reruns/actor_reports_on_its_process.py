@@ -2,6 +2,7 @@
 """Each of some actors replies with something that it has asked about its process or its machine. After a node kill all
 of them are dead for good. They should come back with their counts."""
 
+import asyncio
 import logging
 import resource
 import socket
@@ -33,6 +34,17 @@ class Usage(Counter):
 class Log(Counter):
     def report(self):
         return logging.Formatter("%(asctime)s").format(logging.makeLogRecord({}))
+
+
+async def elapsed():
+    began = asyncio.get_running_loop().time()
+    await asyncio.sleep(0.001)
+    return asyncio.get_running_loop().time() - began
+
+
+class Loop(Counter):
+    def report(self):
+        return asyncio.run(elapsed())
 
 
 class Port(Counter):

@@ -6,6 +6,7 @@ import collections
 import contextlib
 import functools
 import sys
+import time
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -167,6 +168,11 @@ def _record_deadlines(asyncio: Any) -> None:
 
         sites.replace(owner, name, method)
 
+    def loop_time(self: Any, real: Any = asyncio.BaseEventLoop.time) -> Any:
+        is_users = sites.is_by(frame := sys._getframe(1), Author.USER)
+        return time.monotonic.at(sites.at(frame, "loop time", depth=1)) if is_users else real(self)  # type: ignore[attr-defined]
+
+    sites.replace(asyncio.BaseEventLoop, "time", loop_time)
     record_method(asyncio.BaseEventLoop, "call_at")
     if not (real := getattr(asyncio, "timeout_at", None)):
         return

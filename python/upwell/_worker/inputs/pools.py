@@ -1,6 +1,6 @@
-"""Work that a step gives to a pool of processes. A piece that has changed the outside world is logged with its result.
+"""Work that a step gives to a pool of processes. Each piece is logged with its result, which a replay is given.
 
-Any other is run again, since it may have changed its process, which has died.
+One that has not changed the outside world is run again all the same, since it may have changed its process.
 """
 
 from __future__ import annotations
@@ -24,6 +24,8 @@ _ELSEWHERE = "subprocess.Popen", "os.system", "http.client.send"
 _NO_FILES = "/dev/null", "/__pycache__", "/.cache/", ":memory:"
 _SITE = site_of("piece")
 _MAX_STEPS = 1024
+_MAX_RESULT_BYTES = 1 << 20
+"""Of a piece that has changed nothing."""
 _NOTE = "_upwell_note"
 """An attribute of a piece's error, which logs that as it is received."""
 
@@ -42,6 +44,8 @@ def _wrap(branch: Any, function: Any) -> Any:
     """Each piece has a branch of its own, since the pool's threads hand it out and take its result."""
     if past := branches.run_as(branch, lambda: (it := Request(_SITE)).is_logged and it.outcome()):
         result, has_failed, changed = past
+        if not changed:
+            return functools.partial(_run_again, function, result)
         if not all(path and disks.is_lost(path, disk) for path, disk in changed):
             return functools.partial(_fail if has_failed else _give, result)
     _lately[branch.step] = branch
@@ -53,11 +57,19 @@ def _wrap(branch: Any, function: Any) -> Any:
 def _log(result: bytes, has_failed: bool, paths: list[str]) -> None:
     if Recorder.is_recording():
         Request(_SITE).end((result, has_failed, [(path, disks.disk_of(path) if path else ()) for path in paths]))
-        outside.save()
+        if paths:
+            outside.save()
 
 
 def _give(result: bytes, /, *_args: Any, **_keywords: Any) -> Any:
     return _Pickled(pickle.loads, result)
+
+
+def _run_again(function: Any, result: bytes, /, *args: Any, **keywords: Any) -> Any:
+    """It may read the time, or be given another of the pool's processes and so draw other numbers."""
+    with contextlib.suppress(Exception):
+        function(*args, **keywords)
+    return _give(result)
 
 
 def _fail(error: bytes, /, *_args: Any, **_keywords: Any) -> Any:
@@ -90,7 +102,12 @@ def _watch(name: tuple[bytes, int], function: Any, /, *args: Any, **keywords: An
         raise
     finally:
         _changed = None
-    return _Pickled(_arrive, *name, _settle(result, changed), sorted(changed)) if changed else result
+    try:
+        pickled = _settle(result, changed)
+    except Exception:
+        return result
+    is_logged = changed or len(pickled) <= _MAX_RESULT_BYTES
+    return _Pickled(_arrive, *name, pickled, sorted(changed)) if is_logged else _give(pickled)
 
 
 def _settle(outcome: Any, changed: set[str]) -> bytes:
