@@ -17,7 +17,7 @@ import stat
 import tempfile
 import types
 import weakref
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from upwell._native import address_of, digest
 from upwell._recording import unrecorded
@@ -237,6 +237,10 @@ def _leads_to(path: str, device: int, inode: int) -> bool:
     except OSError:
         return False
     return stat.S_ISREG(status.st_mode) and (status.st_ino == inode or status.st_dev != device)
+
+
+def refuse_pipe(_end: Any) -> NoReturn:
+    raise pickle.PicklingError("it has a pipe to another process")
 
 
 def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:

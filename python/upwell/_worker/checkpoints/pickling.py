@@ -260,6 +260,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return files.reduce_csv, False
     if issubclass(kind, (_class("_sqlite3", "Connection"), _class("_sqlite3", "Cursor"))):
         return "_reduce_database", False
+    if issubclass(kind, _class("multiprocessing.connection", "Connection")):
+        return files.refuse_pipe, False
     if issubclass(kind, _class("numpy", "ndarray")):
         return "_reduce_array", False
     if kind is _class("numpy", "void"):

@@ -2,10 +2,13 @@
 
 from __future__ import annotations
 
+import hashlib
+import itertools
 import os
 import posix
 import random
 import sys
+from collections.abc import Iterator
 from typing import Any
 
 from upwell._native import Recorder
@@ -15,6 +18,8 @@ from upwell._worker.inputs import sites
 _SEED_BYTES = 32
 
 real_urandom = os.urandom
+_inherited: tuple[bytes, Iterator[int]] | None = None
+"""In a step's forked child, which can record nothing: a seed that is recorded, and the count of draws from it."""
 
 
 def install() -> None:
@@ -26,10 +31,25 @@ def install() -> None:
     when_imported("uuid", _without_libuuid)
 
 
+def inherit(seed: bytes) -> None:
+    global _inherited
+    _inherited = seed, itertools.count()
+
+
+def is_inherited() -> bool:
+    return _inherited is not None
+
+
+def fresh(size: int) -> bytes:
+    if _inherited is None or size < 0:
+        return real_urandom(size)
+    return hashlib.shake_256(b"%s entropy %d" % (_inherited[0], next(_inherited[1]))).digest(size)
+
+
 def draw(site: int, size: int) -> bytes:
     entropy = Recorder.recall(site)
     if entropy is None:
-        Recorder.record(site, entropy := real_urandom(size))
+        Recorder.record(site, entropy := fresh(size))
     return entropy
 
 
@@ -39,7 +59,7 @@ def _record(name: str) -> None:
     def read(size: int, *flags: int, **keywords: int) -> Any:
         if frame := sites.caller():
             return draw(sites.at(frame, name, size), size)
-        return real(size, *flags, **keywords)
+        return fresh(size) if _inherited else real(size, *flags, **keywords)
 
     setattr(os, name, sites.replace(posix, name, read))
 
@@ -50,6 +70,8 @@ def _record_seeding() -> None:
     def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
         if a is None and Recorder.is_recording():
             a = int.from_bytes(draw(sites.at(sys._getframe(1), "seed"), _SEED_BYTES), "little")
+        elif a is None and _inherited:
+            a = int.from_bytes(fresh(_SEED_BYTES), "little")
         real(self, a, version)
 
     sites.replace(random.Random, "seed", seed)

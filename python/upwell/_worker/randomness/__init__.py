@@ -61,12 +61,15 @@ def seed_actor() -> None:
 def _draw_for_child() -> None:
     """From the record, so that a replay's child draws the same numbers."""
     frame, _forking.is_by_worker = sites.caller(), process.is_worker
-    _forking.seed = entropy.draw(sites.at(frame, "fork"), SEED_BYTES) if frame else entropy.real_urandom(SEED_BYTES)
+    _forking.seed = entropy.draw(sites.at(frame, "fork"), SEED_BYTES) if frame else entropy.fresh(SEED_BYTES)
+    _forking.is_recorded = bool(frame) or entropy.is_inherited()
 
 
 def _part_from_parent() -> None:
     """A child keeps a seed that user code chose, as it would anywhere. Python itself has reseeded `random`."""
     fresh = _forking.seed
+    if _forking.is_recorded:
+        entropy.inherit(fresh)
     if _forking.is_by_worker:  # Otherwise this is a new worker, and its parent a template.
         Generator.has_a_state_for_each_branch = False  # A child has no branches, and could record no seed for one.
     chosen = {name: generator.chosen_stream() for name, generator in _generators.items() if name != "random"}
