@@ -15,7 +15,11 @@ new group.
 **Cost.** A displaced group's owner surveys four times a second for as long as it waits. Format and protocol: `Plan::was_whole`,
 and `displaced` in surveys.
 
-Still open: nothing is taken back from another program, nor from a group that was placed while the first was suspended. Room
-that is not yet enough for a displaced group is not kept for it, and a waiting actor may take a group's room or the reverse.
-`tests/bugs/extras/another_program_keeps_a_suspended_ones_gpu.py` shows the first. To evict the other program would only make that one wait instead, and
-never to lend the room would make a dead script's next run wait for an hour. Killing the other actor, or adding a node, ends the wait.
+**Another program's actors give it back too.** They would have been waiting had nothing frozen. If the lenders have found no room three seconds after their driver's return, as few are
+suspended as will make it (`another_program_keeps_a_suspended_ones_gpu.py`). Those keep their state, and go on when there is room again.
+
+## Still open
+
+Nothing is taken back from a group that was placed while the first was suspended (`another_programs_group_keeps_a_suspended_ones_gpu.py`), nor from an actor with `recovery="restart"`,
+which would lose its state. Room that is not yet enough for a displaced group is not kept for it, and a waiting actor may take a group's room. Removing the other, or adding a node, ends the wait.
+What is left to try is to have the node ask such a group's owner to yield its bundles.

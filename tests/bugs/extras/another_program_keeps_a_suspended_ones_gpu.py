@@ -1,4 +1,4 @@
-# Bug G8: open.
+# Bug G8: fixed.
 """A script's actor has the only GPU, and another program's actor is waiting for it. The script's machine freezes, and
 the other is given the GPU. The script's next call waits for as long as that one lives. It should go on."""
 

@@ -20,7 +20,9 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 const ACTOR_IDLE: Duration = Duration::from_secs(3);
 /// ...or, after this long, is suspended with its log alone.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(15);
-/// A lender that finds no room in this time has lost it to another program, and holds its own up no longer.
+/// Another program's actors are suspended only if the lenders have found no other room in this time.
+const STRANGERS_GRACE: Duration = Duration::from_secs(3);
+/// A lender that finds no room in this time has lost it to what cannot be suspended, and holds the others up no longer.
 const RECALL_PATIENCE: Duration = Duration::from_secs(10);
 /// A group gives up its bundles once no shard has said for this long that it has work in it.
 const GROUP_IDLE: Duration = Duration::from_secs(5);
@@ -43,14 +45,42 @@ pub(crate) struct Suspension {
     loans: BTreeMap<CallerId, Loan>,
 }
 
-/// A program's own waiting actors may take the room of its suspended ones, but must give it back when it returns.
+/// Waiting actors may take the room of a driver's suspended ones, but must give it back when it returns.
 #[derive(Default)]
 struct Loan {
     lenders: BTreeSet<TaskId>,
     /// Those that have got their workers here since.
     borrowers: BTreeSet<TaskId>,
+    /// The same for other programs' actors. Those that are in the lenders' way become borrowers.
+    strangers: BTreeSet<TaskId>,
     /// Once the driver is back, the borrowers are kept suspended until the lenders have started, or until then.
     recalled_until: Option<Time>,
+}
+
+impl Loan {
+    /// As few as will make room for the lenders, and none if that cannot be done.
+    fn recall_from_strangers(&mut self, ledger: &Ledger, executor: &Executor) -> Vec<Step> {
+        let job_of = |actor: &TaskId| ledger.tables().job(*actor).filter(|job| job.spec().group().is_none());
+        let (mut needs, mut room) = (Resources::default(), executor.staffing.local.load().capacity.clone());
+        self.lenders.iter().filter_map(job_of).for_each(|job| needs.add(&job.demand().resources));
+        let mut in_the_way = Vec::new();
+        for actor in std::mem::take(&mut self.strangers) {
+            let Some((job, host)) = job_of(&actor).zip(executor.hosts.get(&actor)) else { continue };
+            room.add(&job.demand().resources);
+            in_the_way.push((host, &job.demand().resources));
+        }
+        in_the_way.retain(|(_, held)| {
+            let mut without = room.clone();
+            without.subtract(held);
+            let is_spared = without.covers(&needs) || !room.covers(&needs);
+            if is_spared {
+                room = without;
+            }
+            !is_spared
+        });
+        self.borrowers.extend(in_the_way.iter().map(|(host, _)| host.job));
+        in_the_way.into_iter().map(|(host, _)| Step::Evict(host.job, host.session)).collect()
+    }
 }
 
 /// What the shard is to do.
@@ -125,11 +155,14 @@ impl Suspension {
             let could_give_back = |actor: &&TaskId| {
                 tables.job(**actor).map(Job::spec).is_some_and(|spec| {
                     let has_room = spec.demand().is_some_and(|demand| demand.resources != Resources::default());
-                    spec.driver == *driver && has_room && !spec.keeps_no_history()
+                    has_room && !spec.keeps_no_history()
                 })
             };
             let newcomers = self.hosted.difference(&before).filter(could_give_back);
-            loan.borrowers.extend(newcomers.filter(|actor| !loan.lenders.contains(actor)));
+            for actor in newcomers.filter(|actor| !loan.lenders.contains(actor)) {
+                let is_own = tables.job(*actor).is_some_and(|job| job.spec().driver == *driver);
+                (if is_own { &mut loan.borrowers } else { &mut loan.strangers }).insert(*actor);
+            }
             loan.lenders.retain(|id| !self.hosted.contains(id) && tables.job(*id).is_some_and(|job| !job.is_dead()));
             if loan.lenders.is_empty() || tables.absences().drivers().any(|absent| absent == *driver) {
                 return !loan.lenders.is_empty();
@@ -138,7 +171,11 @@ impl Suspension {
             if loan.recalled_until.is_none() {
                 steps.extend(hosts.map(|host| Step::Evict(host.job, host.session)));
             }
-            now < *loan.recalled_until.get_or_insert(now + RECALL_PATIENCE)
+            let until = *loan.recalled_until.get_or_insert(now + RECALL_PATIENCE);
+            if until <= now + (RECALL_PATIENCE - STRANGERS_GRACE) {
+                steps.extend(loan.recall_from_strangers(ledger, executor));
+            }
+            now < until
         });
         steps
     }
