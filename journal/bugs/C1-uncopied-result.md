@@ -21,3 +21,5 @@ and a death, such a value raises `NondeterminismError`. `tests/bugs/calls/uncopi
 code has gone, so the only cure is to copy every result, and to have no lineage.
 That was tried, by calling every declared task unrepeatable. The program then passed, but nothing was recomputed any more, so
 `test_values_that_nobody_reads_are_not_recomputed` failed. It was not kept, and its cost in speed was not measured.
+
+To copy such values on noticing an upgrade cannot cure it, since the node may die in the same instant. Nor can trusting fewer packages, since NumPy and Python may be upgraded too.
