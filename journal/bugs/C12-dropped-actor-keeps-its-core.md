@@ -26,6 +26,7 @@ dropped, and one that only this history holds gives the actor up. Only its owner
 It repeats all this for forty seconds, since news that came during a replay or a snapshot used to be lost.
 `tests/bugs/calls/returned_handle_keeps_dropped_actor.py` shows these. The cost is five more searches of the history after each drop, and was not measured.
 
-Still open: a handle keeps its actor until a step's holds end if it is in a value that the step has not read itself, or is among the
-arguments of a step that is still running. Call `kill` on such an actor. `tests/bugs/calls/unread_handle_keeps_dropped_actor.py` shows it. A fix needs holds of
-two strengths in every shard and letter.
+**So did a value that was never read,** as in `use.remote(load.remote())`, since the worker could not know what was inside. Its node now tells it, when the value is made and before a replay
+(`execution/carriers.rs`), and it names that value like any other once it has dropped it. `unread_handle_keeps_dropped_actor.py` shows it. `Reply::Carrier` is new.
+
+A handle among the arguments of a step that is still running keeps its actor, as on Ray.

@@ -187,6 +187,7 @@ impl State {
                         self.session.tell(None, Op::AcceptDormancy(read));
                     }
                 }
+                Output::Carrier { value, actors } => self.lease.note_unread(value, &actors),
                 Output::Warned => self.has_unshown_warning.store(true, Relaxed),
             }
         }

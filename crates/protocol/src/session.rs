@@ -485,6 +485,12 @@ pub enum Reply {
     /// Too many tasks are blocked, this worker's among them, in the read with this number. If its process has nothing that
     /// a re-run would lack or repeat, it says [`Op::AcceptDormancy`].
     OfferDormancy(u64),
+    /// A value that the worker's job holds has handles to these actors inside. The worker may drop it unread, and is
+    /// then to name them in an [`Op::LetGo`].
+    Carrier {
+        value: ObjectId,
+        actors: Vec<ObjectId>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,6 +16,8 @@ pub enum Output {
     Interrupt(TaskId),
     /// As [`upwell_protocol::session::Reply::OfferDormancy`].
     OfferDormancy(u64),
+    /// As [`upwell_protocol::session::Reply::Carrier`].
+    Carrier { value: ObjectId, actors: Vec<ObjectId> },
     /// A warning has come, which the user should see before any later result.
     Warned,
 }

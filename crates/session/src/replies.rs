@@ -51,6 +51,7 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => self.handle_cancel(step),
+            Reply::Carrier { value, actors } => self.outputs.push_back(Output::Carrier { value, actors }),
             Reply::OfferDormancy(read) => self.outputs.push_back(Output::OfferDormancy(read)),
         }
         Ok(())

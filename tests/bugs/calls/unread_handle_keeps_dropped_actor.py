@@ -1,4 +1,4 @@
-# Bug C12: open.
+# Bug C12: fixed.
 """A task has one child make an actor, and passes that result unread to another, twice. No fault. Its history holds the
 result, so the first actor keeps the only GPU, and the second waits for ever. Each should run in turn."""
 

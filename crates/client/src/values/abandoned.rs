@@ -22,6 +22,15 @@ impl Abandoned {
         self.put(now, 0, actor, carriers);
     }
 
+    /// The carrier has been read, so the worker has a handle, whose end will tell.
+    pub fn remove(&mut self, actor: ObjectId, carrier: ObjectId) {
+        for (_, actors) in self.0.iter_mut().flatten() {
+            if actors.get(&actor).is_some_and(|carriers| *carriers == [carrier]) {
+                actors.remove(&actor);
+            }
+        }
+    }
+
     fn put(&mut self, now: Instant, round: usize, actor: ObjectId, carriers: Vec<ObjectId>) {
         let fresh = || (now + Duration::from_millis(DELAYS_MS[round]), Actors::new());
         let known = self.0[round].get_or_insert_with(fresh).1.entry(actor).or_default();

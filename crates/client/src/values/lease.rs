@@ -140,10 +140,19 @@ impl Lease {
         counts.values_mut().map(|count| usize::from(mem::take(&mut count.is_unswept)) * count.refs).sum::<usize>() > 0
     }
 
+    /// A value with these actors inside has been made. Until it is read, nothing tells whether they are scarce.
+    pub fn note_unread(&self, value: ObjectId, actors: &[ObjectId]) {
+        let abandoned = &mut self.holds.lock().abandoned;
+        actors.iter().for_each(|actor| abandoned.add(Instant::now(), *actor, vec![value]));
+        self.ring_for(abandoned);
+    }
+
     /// A value with these refs inside has been read or put.
     pub fn note_contents(&self, value: ObjectId, refs: impl Iterator<Item = ObjectId>) {
         for actor in refs.filter(|id| id.is_actor() && self.birthplace.is_here()) {
-            self.holds.lock().counts.entry(actor).and_modify(|Count { carriers, .. }| {
+            let Holds { counts, abandoned, .. } = &mut *self.holds.lock();
+            abandoned.remove(actor, value);
+            counts.entry(actor).and_modify(|Count { carriers, .. }| {
                 if !carriers.contains(&value) {
                     carriers.drain(..carriers.len().saturating_sub(MAX_CARRIERS - 1));
                     carriers.push(value);

@@ -175,6 +175,7 @@ impl Shard {
             Effect::Sealed(object) => {
                 self.pairing.handle_sealed(ledger, object);
                 self.reads.handle_sealed(cx, ledger, object);
+                execution::carriers::handle_sealed(cx, ledger, &mut self.callers, executor, object);
                 ledger.wake(object)
             }
             Effect::Returned(task) => executor.staffing.local.handle_result(cx.now, task),

@@ -73,7 +73,11 @@ impl Caller {
                 Output::Write(Urgency::Now) => self.write(cx),
                 // What may wait is written when the process next stops.
                 Output::Write(Urgency::Soon) => {}
-                Output::Read | Output::Interrupt(_) | Output::OfferDormancy(_) | Output::Warned => {}
+                Output::Read
+                | Output::Interrupt(_)
+                | Output::OfferDormancy(_)
+                | Output::Carrier { .. }
+                | Output::Warned => {}
             }
         }
     }

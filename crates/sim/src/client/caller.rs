@@ -147,7 +147,7 @@ impl Caller {
                 Output::Interrupt(step) => self.interrupted.push(step),
                 Output::OfferDormancy(read) => self.session.tell(None, Op::AcceptDormancy(read)),
                 // A simulated process and its node hear all that arrives, at once.
-                Output::Read | Output::Warned => {}
+                Output::Read | Output::Carrier { .. } | Output::Warned => {}
             }
         }
     }

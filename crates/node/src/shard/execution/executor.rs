@@ -20,7 +20,7 @@ use super::pooling::Pooling;
 use super::recording::record_crash;
 use super::staffing::Staffing;
 use super::vitals::Vitals;
-use super::{bundle, captures, outcome};
+use super::{bundle, captures, carriers, outcome};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Sight, Waiter};
@@ -231,7 +231,7 @@ impl Executor {
         // What a job read before it moved stayed behind. Asked for one by one, each would cost a replay two letters.
         let held = ledger.tables().job(id).into_iter().flat_map(Job::held_by_steps);
         let left_behind: Vec<_> = held.take(MAX_FETCHED_AHEAD).collect();
-        ledger.ask_for(cx, left_behind);
+        ledger.ask_for(cx, left_behind.iter().copied());
         let Some(job) = ledger.tables().job(id) else {
             self.dormant.remove(&id);
             self.staffing.release(id);
@@ -251,6 +251,7 @@ impl Executor {
             self.hosts.insert(id, host);
             self.hosted_by.insert(session, id);
             self.testimony.hand_over(session);
+            carriers::tell_of_all(cx, ledger, session, &left_behind);
             self.pump(cx, ledger, keeper, id);
             return true;
         }
@@ -271,6 +272,7 @@ impl Executor {
         if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
             cx.outbox.push(Output::Favour(session));
         }
+        carriers::tell_of_all(cx, ledger, session, &left_behind);
         let step = StepId { job: id, index: 0 };
         bundle::prepare_replay(cx, ledger, session, step);
         let run = bundle::order(ledger, step, values, gpus);

@@ -5,6 +5,7 @@ mod attempt;
 mod blame;
 mod bundle;
 pub(crate) mod captures;
+pub(crate) mod carriers;
 mod checkpoints;
 mod divergence;
 mod executor;
