@@ -49,5 +49,6 @@ The test is `nested_tasks_that_need_no_cpu_start_a_few_at_a_time`.
 `Reply::OfferDormancy` and `Op::AcceptDormancy` are new.
 
 **Still open.** Tasks that cannot be made dormant, which [the specification](../../docs/specification.md) lists, still take a process each, so some thousands of them
-in a chain exhaust a machine (`tests/bugs/calls/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. An image of each
-would do for some of them, and was not tried. What a dormant task may do twice is [W2](W2-dormant-task-repeats-effects.md).
+in a chain exhaust a machine (`tests/bugs/calls/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. So its state
+must be kept, and an image is no cheaper: that of an empty actor is 6.3 MB on each of three disks (*measured* once). What is left to try is an image of only
+what differs from the template. Which tasks may be dormant is the subject of [W2](W2-dormant-task-repeats-effects.md).
