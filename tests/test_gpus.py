@@ -149,16 +149,51 @@ def test_nor_is_any_call_of_one_that_has_opened_a_gpu_without_reserving_it():
     assert get(sums.read.remote()) == before
 
 
-def test_a_restored_actor_computes_on_the_device_that_it_had_chosen(tmp_path):
+@pytest.fixture
+def two_devices(tmp_path):
+    """Their module stands in for CUDA. Work that is `queued` is done only when the second is waited for."""
     (tmp_path / "two_devices.py").write_text(
         "import torch\n"
+        "queued = []\n"
+        "class Event:\n"
+        "    device = None\n"
+        "    def __init__(self, enable_timing=False): self.handle = (_ for _ in ())\n"
+        "    def record(self, stream): self.device = stream\n"
+        "    def synchronize(self): pass\n"
         "vars(torch.cuda).update(\n"
         "    is_initialized=lambda: True, init=lambda: None, device_count=lambda: 2, manual_seed_all=lambda _: None,\n"
         "    get_rng_state_all=lambda: [b'', b''], set_rng_state_all=lambda _: None,\n"
         "    set_device=lambda it: setattr(torch.cuda, 'current_device', lambda: it), current_device=lambda: 0,\n"
+        "    synchronize=lambda _: queued and queued.pop()(), Event=Event, default_stream=lambda it: it,\n"
         ")\n"
+        "torch._C._cuda_hasPrimaryContext = lambda device: device == 1\n"
     )
+    upwell.init(num_cpus=2, num_gpus=2, runtime_env={"env_vars": {"PYTHONPATH": str(tmp_path)}})
 
+
+def test_a_pickle_waits_for_a_copy_from_the_gpu_and_holds_its_event(two_devices):
+    @remote(num_gpus=2)
+    class Learner:
+        def __init__(self):
+            self.library = importlib.import_module("two_devices")
+            self.copy, self.copied = self.library.torch.zeros(1), self.library.torch.cuda.Event()
+
+        def begin_copy(self):
+            value = unreplayable()[0] + 1
+            self.library.queued.append(lambda: self.copy.fill_(value))
+            self.copied.record(1)
+            return value
+
+        def read(self):
+            return self.copy.item(), self.copied.device
+
+    learner = Learner.remote()
+    value = get(learner.begin_copy.remote())
+    upwell.kill(learner, no_restart=False)
+    assert get(learner.read.remote()) == (value, 1)
+
+
+def test_a_restored_actor_computes_on_the_device_that_it_had_chosen(two_devices):
     @remote(num_gpus=2)
     class Learner:
         def __init__(self):
@@ -168,7 +203,6 @@ def test_a_restored_actor_computes_on_the_device_that_it_had_chosen(tmp_path):
         def device(self):
             return self.library.torch.cuda.current_device()
 
-    upwell.init(num_cpus=2, num_gpus=2, runtime_env={"env_vars": {"PYTHONPATH": str(tmp_path)}})
     learner = Learner.remote()
     assert get(learner.device.remote()) == 1
     upwell.kill(learner, no_restart=False)

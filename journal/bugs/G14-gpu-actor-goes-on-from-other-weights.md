@@ -7,7 +7,7 @@ And an actor that used a GPU without reserving it, or that kept a `torch.cuda.St
 
 **Fix.** An actor that has reserved a GPU, or has a GPU's device open, is pickled with every reply, so no finished call is run again. The generators on the GPU are seeded with the CPU's, from the record.
 The current device is saved too: at first an actor that had called `torch.cuda.set_device(1)` came back on device 0.
-A stream is pickled as a new one, after its work has been waited for. `checkpoint="pickle"` chooses replays instead, and a state of over 64 MB is named in a warning that says so.
+A pickle first waits for every device in use, since one may still be filling a tensor in pinned memory. A stream or an event is then pickled as a new one, so the time between two old events is lost. `checkpoint="pickle"` chooses replays instead, and a state of over 64 MB is named in a warning that says so.
 
 An async or threaded actor was at first always replayed. Now a call that ends while no other is running holds its reply, and wakes the worker's own thread to take a pickle.
 That covers later calls too, if they finished first. The node drops it if its worker has yet to replay any.
@@ -21,5 +21,4 @@ That covers later calls too, if they finished first. The node drops it if its wo
 An actor that cannot be pickled is still replayed (`tests/bugs/extras/unpicklable_gpu_actor_is_replayed.py`). So is a call that ended while another was running, until the next pickle.
 No pickle holds a running call, and to hold the reply until there is none would hang calls that wait for one another's callers.
 
-A pickle waits for a device only when it comes to a tensor on it. So a tensor in pinned memory, which a copy with `non_blocking=True` is still filling,
-may be saved too early. That was found by reading, and no program shows it without a GPU.
+Nothing has been run on a GPU. PyTorch's deterministic algorithms might make such replays exact, but they are slower, and were not turned on untried.

@@ -14,6 +14,14 @@ def save() -> Any:
     return gpus, torch.get_default_dtype(), torch.is_grad_enabled(), torch.get_num_threads()
 
 
+def await_gpus() -> None:
+    """Their queued work may be writing to any tensor, even to one in the CPU's memory."""
+    if (torch := sys.modules.get("torch")) and torch.cuda.is_initialized():
+        for device in range(torch.cuda.device_count()):
+            if torch._C._cuda_hasPrimaryContext(device):  # To wait for any other would take some of its memory.
+                torch.cuda.synchronize(device)
+
+
 def restore(saved: Any) -> None:
     if saved is None:
         return

@@ -6,7 +6,7 @@ from typing import Any
 
 from upwell._native import ObjectRef, adopt
 from upwell._serialization import custom_reducers
-from upwell._worker import inputs, randomness
+from upwell._worker import inputs, pytorch, randomness
 from upwell._worker.checkpoints.checkpointer import Checkpointer as Checkpointer
 from upwell._worker.checkpoints.checkpointer import HiddenStateError
 from upwell._worker.checkpoints.files import overwritten as overwritten
@@ -15,6 +15,7 @@ from upwell._worker.checkpoints.files import shortened as shortened
 
 def state_of(instance: Any) -> Any:
     """All that an actor is restored from."""
+    pytorch.await_gpus()
     own = instance.__upwell_save__() if hasattr(type(instance), "__upwell_save__") else instance
     return custom_reducers, own, randomness.save(), inputs.save()
 

@@ -34,7 +34,7 @@ from upwell._worker.checkpoints import (
     trust,
 )
 from upwell._worker.checkpoints.instances import Way
-from upwell._worker.checkpoints.tensors import Tensors, reduce_stream
+from upwell._worker.checkpoints.tensors import Tensors, reduce_event, reduce_stream
 
 Reducer = Callable[[Any], Any]
 
@@ -270,6 +270,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return "_reduce_tensor", False
     if kind is _class("torch.cuda", "Stream"):
         return reduce_stream, False
+    if kind is _class("torch.cuda", "Event"):
+        return reduce_event, False
     if kind.__module__ == "torch.nn.utils.parametrize" and kind.__name__.startswith("Parametrized"):
         return instances.reduce_by_attributes, False  # Its hooks refuse, since its class was made for it alone.
     if origins.package_of(kind.__module__) == "mujoco" and kind.__name__ in ("MjData", "MjModel"):

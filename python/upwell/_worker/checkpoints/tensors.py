@@ -22,7 +22,6 @@ class Tensors:
         self._shared = shared
         self._torch = sys.modules["torch"]
         self._memory: dict[int, Any] = {}
-        self._synchronised: set[Any] = set()
 
     def reduce(self, obj: Any) -> Any:
         torch = self._torch
@@ -43,13 +42,11 @@ class Tensors:
     def _memory_of(self, tensor: Any) -> Reduced:
         storage = tensor.untyped_storage()
         if storage._cdata not in self._memory:
-            if tensor.is_cuda and tensor.device not in self._synchronised:
-                self._torch.cuda.synchronize(tensor.device)  # Another stream may still be writing to it.
-                self._synchronised.add(tensor.device)
             whole = self._torch.empty(0, dtype=self._torch.uint8, device=tensor.device).set_(storage)
             data = whole.cpu().numpy()
             is_shared = self._shared is not None and self._shared.reduce(data) is not NotImplemented
-            reduced = (_shared_memory, (data,)) if is_shared else (_memory, (data, str(tensor.device)))
+            is_pinned = self._torch.cuda.is_initialized() and whole.is_pinned()
+            reduced = (_shared_memory, (data,)) if is_shared else (_memory, (data, str(tensor.device), is_pinned))
             self._memory[storage._cdata] = Reduced(reduced), storage
         return self._memory[storage._cdata][0]  # type: ignore[no-any-return]
 
@@ -60,6 +57,20 @@ def reduce_stream(stream: Any) -> Any:
     if stream == cuda.default_stream(stream.device):
         return cuda.default_stream, (stream.device,)
     return cuda.Stream, (stream.device, stream.priority)
+
+
+def reduce_event(event: Any) -> Any:
+    """The work that it marks has been waited for too. Nothing tells whether it keeps time, so the new one does."""
+    return _event, (event.device,)
+
+
+def _event(device: Any) -> Any:
+    cuda = importlib.import_module("torch").cuda
+    event = cuda.Event(enable_timing=True)
+    if device is not None:  # It had been recorded.
+        event.record(cuda.default_stream(device))
+        event.synchronize()
+    return event
 
 
 def _graph_of(last: Any) -> Iterator[Any]:
@@ -94,9 +105,10 @@ def _shared_memory(data: Any) -> Any:
     return importlib.import_module("torch").from_numpy(data).untyped_storage()
 
 
-def _memory(data: Any, device: str) -> Any:
+def _memory(data: Any, device: str, is_pinned: bool = False) -> Any:
     """A copy, which has PyTorch's own alignment and can grow."""
-    return importlib.import_module("torch").tensor(data, device=device).untyped_storage()
+    whole = importlib.import_module("torch").tensor(data, device=device)
+    return (whole.pin_memory() if is_pinned else whole).untyped_storage()
 
 
 def _view(kind: Any, storage: Any, dtype: Any, shape: tuple[Any, ...], requires_grad: bool) -> Any:
