@@ -115,6 +115,36 @@ def test_what_an_actor_has_done_to_its_process_comes_back(cls):
     assert_checkpointed_exactly(cls)
 
 
+class SavesItself(Signals):
+    def __init__(self):
+        import torch
+
+        super().__init__()
+        self.never_saved = (_ for _ in ())
+        torch.nn.modules.module.register_module_forward_hook(lambda _, __, output: 2 * output)
+
+    def step(self):
+        return super().step(), sys.modules["torch"].nn.Identity()(1)
+
+    def __upwell_save__(self):
+        return self.heard
+
+    def __upwell_restore__(self, heard):
+        self.__init__()
+        self.heard = heard
+
+
+class SavesItsHooks(SavesItself):
+    def __init__(self):
+        super().__init__()
+        signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+
+
+@pytest.mark.parametrize("cls", [SavesItself, SavesItsHooks])
+def test_an_actor_that_restores_itself_sets_its_own_handlers_and_hooks(cls):
+    assert_checkpointed_exactly(cls)
+
+
 class Registers:
     def __init__(self):
         mimetypes.add_type("model/weights", ".weights")

@@ -59,6 +59,8 @@ class _Setting(NamedTuple):
     module: str
     read: Callable[[Any], Any]
     write: Callable[[Any, Any], Any]
+    calls_back: bool = False
+    """It leads to the actor's code, and perhaps to its instance."""
 
 
 def _plain(module: str, getter: str, setter: str) -> _Setting:
@@ -131,8 +133,8 @@ _SETTINGS = [
     _Setting("matplotlib", library_settings.read_rc_params, lambda library, saved: library.rcParams.update(saved)),
     _Setting("matplotlib.pyplot", library_settings.read_figures, library_settings.write_figures),
     _Setting("sqlite3", library_settings.read_sqlite_types, library_settings.write_sqlite_types),
-    _Setting("torch", library_settings.read_hooks, library_settings.write_hooks),
-    _Setting("mujoco", library_settings.read_callbacks, library_settings.write_callbacks),
+    _Setting("torch", library_settings.read_hooks, library_settings.write_hooks, calls_back=True),
+    _Setting("mujoco", library_settings.read_callbacks, library_settings.write_callbacks, calls_back=True),
     _Setting("logging", lambda logging: Table(logging._levelToName), process_settings.write_level_names),
     _Setting("csv", process_settings.read_dialects, process_settings.write_dialects),
     _plain("csv", "field_size_limit", "field_size_limit"),
@@ -150,13 +152,13 @@ _SETTINGS = [
     _Setting("_locale", lambda it: it.setlocale(it.LC_ALL), lambda it, saved: it.setlocale(it.LC_ALL, saved)),
     _Setting("os", process_settings.read_umask, lambda os, mask: os.umask(mask)),
     _Setting("resource", process_settings.read_limits, process_settings.write_limits),
-    _Setting("signal", process_settings.read_handlers, process_settings.write_handlers),
+    _Setting("signal", process_settings.read_handlers, process_settings.write_handlers, calls_back=True),
     _Setting(
         "signal",
         lambda signal: sorted(signal.pthread_sigmask(signal.SIG_BLOCK, [])),
         lambda signal, blocked: signal.pthread_sigmask(signal.SIG_SETMASK, blocked),
     ),
-    _Setting("signal", process_settings.read_timers, process_settings.write_timers),
+    _Setting("signal", process_settings.read_timers, process_settings.write_timers, calls_back=True),
 ]
 
 
@@ -180,13 +182,14 @@ class Ambient:
         options = {name: value for name in _JAX_OPTIONS if (value := getattr(config, name, None)) is not None}
         return Groundwork(changed, path, directory, imports, options)
 
-    def settings(self) -> dict[int, Any]:
+    def settings(self, *, with_callbacks: bool) -> dict[int, Any]:
+        """An actor that restores itself sets its own, for its new instance."""
         before = self._settings
         found = {place: now for place, now in _read_settings().items() if place not in before or before[place] != now}
         for place in found.keys() & before.keys():
             if type(found[place]) is Table:
                 found[place] = {key: it for key, it in found[place].items() if before[place].get(key) != it}
-        return found
+        return {place: it for place, it in found.items() if with_callbacks or not _SETTINGS[place].calls_back}
 
     @staticmethod
     def restore(settings: dict[int, Any]) -> None:

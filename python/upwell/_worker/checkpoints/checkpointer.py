@@ -133,7 +133,8 @@ class Checkpointer:
         has_grown = True
         while has_grown:  # What is in the state may reach more than the actor's class does.
             variables = self._variables.to_save(is_lenient=self._saves_itself)
-            settings = self._ambient.settings(), ambient.patched(self._dependencies.patches)
+            patches = ambient.patched(self._dependencies.patches)
+            settings = self._ambient.settings(with_callbacks=not self._saves_itself), patches
             self._knowledge.may_hold_descriptors = self._dependencies.opens_descriptors
             self._knowledge.may_resize_arrays = self._dependencies.resizes
             try:
