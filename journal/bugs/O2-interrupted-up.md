@@ -10,3 +10,6 @@ suspended erased what was stored meanwhile.
 Tests: `up_after_ctrl_c_erases_cluster.py` and the two `resumed_up_*.py` in `tests/bugs/commands`.
 
 Cost: the first `up` waits for one node's start more. It was not measured.
+
+A drill that was interrupted in its own first `up` removed the folder and left a node running. It now runs `down` if the folder has a cluster:
+`interrupted_drill_leaves_a_node.py`.

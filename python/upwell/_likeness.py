@@ -6,9 +6,13 @@ Whole pickles would not do: they miss what pickling drops, and an extension's ob
 from __future__ import annotations
 
 import collections
+import contextlib
+import functools
 import numbers
 import random
+import sys
 import types
+import warnings
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -28,7 +32,7 @@ class Likeness(NamedTuple):
 def likenesses(path: str, value: Any, ignore: set[str]) -> dict[str, Likeness]:
     """Of all the plain data that the value leads to, by paths such as `self.scores['best']`."""
     found: dict[str, Likeness] = {}
-    seen: set[int] = set()
+    seen: dict[int, Any] = {}  # With the values, since some are made here, and their IDs must not be used again.
     pending = collections.deque([(path, value)])
     while pending:
         path, value = pending.popleft()
@@ -37,7 +41,7 @@ def likenesses(path: str, value: Any, ignore: set[str]) -> dict[str, Likeness]:
         if (data := _as_data(value)) is not NotImplemented:
             found[path] = Likeness(digest(Pickler().payload(data)), repr(value)[:_SHOWN_CHARACTERS])
         elif id(value) not in seen:
-            seen.add(id(value))
+            seen[id(value)] = value
             pending += ((path + step, part) for step, part in _parts_of(value))
     return found
 
@@ -65,6 +69,8 @@ def _as_data(value: Any) -> Any:
         return value
     if isinstance(value, list | tuple | set | frozenset) and all(isinstance(item, _SCALARS) for item in value):
         return value
+    if isinstance(value, set | frozenset) and all(map(_is_plain_key, value)):
+        return sorted(map(repr, value))
     if hasattr(type(value), "tolist"):  # An array or a tensor.
         return value.tolist()
     if hasattr(type(value), "bit_generator"):
@@ -72,11 +78,36 @@ def _as_data(value: Any) -> Any:
     return NotImplemented
 
 
+def _is_plain_key(value: Any) -> bool:
+    return isinstance(value, _SCALARS) or (isinstance(value, tuple) and all(map(_is_plain_key, value)))
+
+
 def _parts_of(value: Any) -> Iterator[tuple[str, Any]]:
     if isinstance(value, dict):
         for place, (key, item) in enumerate(value.items()):
-            yield f"[{key!r}]" if isinstance(key, _SCALARS) else f"[key {place}]", item
+            yield f"[{key!r}]" if _is_plain_key(key) else f"[key {place}]", item
     elif isinstance(value, list | tuple | collections.deque):
         yield from ((f"[{place}]", item) for place, item in enumerate(value))
     elif not isinstance(value, _CODE) and not type(value).__module__.startswith("upwell."):
         yield from ((f".{name}", item) for name, item in getattr(value, "__dict__", {}).items())
+        if type(value).__module__.partition(".")[0] in sys.stdlib_module_names:
+            if not hasattr(value, "__dict__") or isinstance(value, functools.partial):
+                yield from _pickled_parts(value)
+        else:
+            yield from _slots_of(value)
+
+
+def _pickled_parts(value: Any) -> Iterator[tuple[str, Any]]:
+    """Of a date, a path, a counter or the like."""
+    with contextlib.suppress(Exception), warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        if isinstance(reduced := value.__reduce_ex__(4), tuple):
+            yield ".parts", reduced[1:3]
+
+
+def _slots_of(value: Any) -> Iterator[tuple[str, Any]]:
+    for cls in type(value).__mro__:
+        for name, slot in vars(cls).items() if "__slots__" in vars(cls) else ():
+            if isinstance(slot, types.MemberDescriptorType):
+                with contextlib.suppress(AttributeError):  # It is empty.
+                    yield f".{name}", slot.__get__(value)

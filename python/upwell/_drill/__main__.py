@@ -43,7 +43,7 @@ class Cluster:
         self.up()
 
     def down(self) -> None:
-        if self._status:
+        if (self._folder / "cluster" / "cluster.json").exists():  # Its first start may have been interrupted.
             self._command("down")
 
     def _command(self, verb: str, *flags: str) -> str:
@@ -76,6 +76,7 @@ def _warnings(cluster: Cluster, drivers: set[str]) -> dict[str, str]:
 def main(arguments: list[str]) -> int:
     size, script = arguments[: arguments.index("--")], arguments[arguments.index("--") + 1 :]
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    os.environ.pop("UPWELL_KEY_FILE", None)  # That is another cluster's.
     with tempfile.TemporaryDirectory(prefix="upwell-drill-") as folder, contextlib.ExitStack() as clearing:
         cluster, logbook = Cluster(Path(folder), size), Logbook(Path(folder))
         clearing.callback(cluster.down)
