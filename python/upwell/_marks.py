@@ -40,8 +40,6 @@ class Mark:
 @unrecorded()
 def kill_leftovers(mark: int) -> bool:
     """For a task. Ends what the workers with that mark have started on its node. Returns whether there was any."""
-    if _has(0, mark):  # A job of another cluster, with the same ID, has started this node.
-        return False
     killed: set[int] = set()
     for _ in range(_MAX_SWEEPS):  # One may have forked meanwhile.
         pids = map(int, filter(str.isdigit, os.listdir("/proc")))

@@ -12,12 +12,12 @@ import tempfile
 import time
 
 from upwell._native import scratch_folder
-from upwell._recording import site_of, unrecorded
+from upwell._recording import unrecorded
 
 KEPT_BYTES = 64 << 20
 """Of the end of each stream."""
 _KEPT_FOR_S = 24 * 60 * 60
-_OWN_NAME = re.compile(r"[0-9a-f]{16}-[12]-[0-9a-f]{8}")
+_OWN_NAME = re.compile(r"[0-9a-f]{24}-[12]-[0-9a-f]{8}")
 """The folder may be one that the user had already."""
 
 
@@ -61,9 +61,7 @@ def _left_by(driver: str, descriptor: int) -> list[os.DirEntry[str]]:
 
 
 def _prefix(driver: str, descriptor: int) -> str:
-    """Clusters that share a machine use the same IDs."""
-    cluster = os.environ.get("UPWELL_NODE_ADDRESS", "").partition("/")[2]
-    return f"{site_of(cluster, driver):016x}-{descriptor}-"
+    return f"{driver}-{descriptor}-"
 
 
 def _listing() -> list[os.DirEntry[str]]:
