@@ -3,7 +3,7 @@
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command};
-use std::{ffi::OsString, fs, io::Read, thread, time::Duration};
+use std::{ffi::OsString, io::Read, thread, time::Duration};
 
 use clap::{Args, Subcommand};
 use rustix::process::{Pid, Signal, kill_process};
@@ -233,7 +233,7 @@ fn profile(Profile { id, target, seconds, native, output }: &Profile) -> Result<
     let (peer, pid, job) = worker_of(&mut line, id)?;
     say(format_args!("Sampling {}, on node {}, for {seconds} s...", job.label, peer.node));
     let graph = line.inquire(&peer, Inquiry::Profile { pid, seconds: *seconds, with_native: *native })?;
-    private::check(output).and_then(|()| fs::write(output, graph)).at(output)?;
+    private::write(output, &graph).at(output)?;
     say(format_args!("The flame graph is in {}. Open it in a browser.", output.display()));
     Ok(())
 }

@@ -62,7 +62,8 @@ impl Spares<'_> {
     }
 
     fn make_room(self, bytes: u64, is_large: bool) -> io::Result<()> {
-        let entries = fs::read_dir(self.0)?.flatten().filter_map(|it| Some((it.metadata().ok()?, it.path())));
+        let entries = fs::read_dir(self.0)?.flatten().filter(|it| is_own_name(&it.path()));
+        let entries = entries.filter_map(|it| Some((it.metadata().ok()?, it.path())));
         let mut spares: Vec<_> =
             entries.filter(|(_, path)| (path.extension() == Some(LARGE.as_ref())) == is_large).collect();
         spares.sort_by_key(|(found, _)| std::cmp::Reverse(found.atime()));
@@ -76,5 +77,27 @@ impl Spares<'_> {
         let disk = rustix::fs::statvfs(self.0)?;
         let has_room = disk.f_bavail * disk.f_frsize >= MIN_FREE_BYTES + bytes;
         if has_room { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+}
+
+/// Of a spare or its draft. The folder may be one that the user had already.
+fn is_own_name(path: &Path) -> bool {
+    let is_digest = |stem: &str| stem.len() == 2 * size_of::<Digest>() && u128::from_str_radix(stem, 16).is_ok();
+    path.file_stem().and_then(|stem| stem.to_str()).is_some_and(is_digest)
+        && path.extension().is_none_or(|end| end == LARGE || end.to_str().is_some_and(|it| it.parse::<u32>().is_ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_spares_are_removed_to_make_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let spares = Spares(folder.path());
+        let files = [spares.path_of([1; 16]), folder.path().join("libsimulator.so")];
+        files.iter().for_each(|path| fs::write(path, "old").unwrap());
+        _ = spares.make_room(MAX_BYTES, false);
+        assert_eq!(files.map(|path| path.exists()), [false, true]);
     }
 }
