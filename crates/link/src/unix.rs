@@ -91,7 +91,8 @@ fn patiently<T>(call: impl FnMut() -> rustix::io::Result<T>) -> io::Result<T> {
     rustix::io::retry_on_intr(call).map_err(|error| name_timeout(error.into()))
 }
 
-fn check_user(socket: impl AsFd) -> Result<u32, Error> {
+/// Returns the other side's process ID.
+pub fn check_user(socket: impl AsFd) -> Result<u32, Error> {
     let peer = net::sockopt::socket_peercred(socket)?;
     if peer.uid != rustix::process::geteuid() {
         return Err(Error::OtherUser { uid: peer.uid.as_raw() });

@@ -25,7 +25,7 @@ use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
 use crate::net::{Door, IoThreads, Parcel, Peers, Receivers, Senders, Source, Voucher};
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, heap::HeapTrimmer, signals};
-use crate::sessions::{Sessions, Template, crowding};
+use crate::sessions::{Acceptor, Sessions, Template, crowding};
 use crate::{Error, tokens};
 
 const EVENTS_PER_TURN: usize = 1_024;
@@ -160,12 +160,13 @@ impl<C: Core> Life<C> {
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
         let voucher = tcp.as_ref().map(|_| Voucher::start(peer, host.tls.clone(), options.timeouts)).transpose()?;
         let door = Door::open(tcp, host.tls.clone(), peer, mailbox.clone())?;
+        let acceptor = Acceptor::start(host.unix.try_clone()?, mailbox.clone())?;
         let partials = Arc::<Partials>::default();
         let io_threads = IoThreads::start(IoThreads::count_for(options), &mailbox)?;
         Ok(Life {
             core: new_core(config, image, clock::now()),
             debugging: Debugging::new(options, mailbox.clone()),
-            sessions: Sessions::new(peer.node, host.unix.try_clone()?, template, registry, io_threads.queue.clone())?,
+            sessions: Sessions::new(peer.node, acceptor, template, registry, io_threads.queue.clone())?,
             peers: Peers::new(peer.address, door, registry, tokens::PEERS, io_threads.queue.clone())?,
             io_threads,
             senders: Senders::new(host.tls.clone(), blobs.store.clone(), mailbox.clone()),
@@ -289,7 +290,6 @@ impl<C: Core> Life<C> {
                 tokens::EXITS => self.sessions.exited(event.token()),
                 tokens::PIPES => self.sessions.consoles.read(event.token(), event.is_read_closed(), &mut self.inbox),
                 tokens::TEMPLATE => self.sessions.read_reports(&mut self.inbox),
-                tokens::LISTENER => self.sessions.accept(now, &self.blobs),
                 tokens::LOG_WRITTEN => writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?,
                 tokens::ALARM => self.alarm.rang(),
                 tokens::SIGNALS if signals::stop_request_count() == 1 => self.inbox.push(Input::Terminate),
@@ -305,6 +305,7 @@ impl<C: Core> Life<C> {
                 Event::Written { volume, ticket } => {
                     writer(&mut self.volumes, volume).handle_thread_done(ticket, &mut self.inbox)
                 }
+                Event::Local(socket) => self.sessions.admit(socket, &self.blobs),
                 Event::Met(meeting) => self.meet(now, meeting),
                 Event::Returned(it) if tokens::kind(it.token) == tokens::PEERS => self.peers.take_back(it),
                 Event::Returned(it) => self.sessions.take_back(it),

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, os::unix::net::UnixStream};
 
 use mio::{Registry, Token, Waker};
 use upwell_node::Input;
@@ -17,6 +17,8 @@ pub enum Event {
     News(News),
     Failed(Error),
     Met(Meeting),
+    /// A client on this machine, of this user.
+    Local(UnixStream),
     Returned(Returned),
     /// A volume's thread has finished its batch, which had this sync.
     Written {

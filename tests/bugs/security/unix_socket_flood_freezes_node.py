@@ -1,6 +1,7 @@
 # Bug X4: fixed.
 """Another user, who has no key, connects to a node's Unix socket in a loop. The node's loop does nothing but turn
-them away, so its tasks stop. They should go on at about their usual pace."""
+them away, so its tasks stop. They should go on at about their usual pace, and it should not be the loop that
+turns strangers away."""
 
 from _tools import *
 
@@ -11,6 +12,12 @@ def knock(name):
     while True:
         with socket.socket(socket.AF_UNIX) as line:
             line.connect_ex(name)
+
+
+def seconds_of_loop_and_node():
+    (node,) = map(psutil.Process, harness._pids.values())
+    (loop,) = [thread for thread in node.threads() if thread.id == node.pid]
+    return np.array([loop.user_time + loop.system_time, sum(node.cpu_times()[:2])])
 
 
 def main():
@@ -34,8 +41,10 @@ def main():
     assert until(tasks.output)
     for _ in range(4):
         stranger(knock, "\0nobody listens here" if CONTROL else name)
-    began = time.monotonic()
+    began, before = time.monotonic(), seconds_of_loop_and_node()
     time.sleep(SECONDS)
+    loop_s, node_s = seconds_of_loop_and_node() - before
+    print(f"the loop worked for {loop_s:.1f} s of the node's {node_s:.1f} s; expected less than half")
     ends = [
         began,
         *(float(it) for it in tasks.output().splitlines() if it[0].isdigit() and float(it) > began),
@@ -46,7 +55,7 @@ def main():
         f"{len(ends) - 2} tasks ended in {SECONDS} s, and the longest gap was {gap:.1f} s; expected hundreds, "
         f"and no gap of 3 s"
     )
-    return gap > 3 or len(ends) < 50
+    return gap > 3 or len(ends) < 50 or (loop_s > node_s / 2 and not CONTROL)
 
 
 run(main)

@@ -1,5 +1,6 @@
 //! The node's side of its drivers' and workers' connections.
 
+mod acceptor;
 mod consoles;
 pub mod crowding;
 mod deaths;
@@ -10,9 +11,10 @@ mod session;
 mod template;
 
 use std::os::fd::AsFd;
-use std::os::unix::net::UnixListener;
+use std::os::unix::net::UnixStream;
 use std::{io, mem, sync::Arc};
 
+pub use acceptor::Acceptor;
 use consoles::Consoles;
 use deaths::{Death, Deaths};
 use favours::Favours;
@@ -30,7 +32,6 @@ use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Duration, Map, NodeId, SessionId, Set, Time, Value, earliest};
 
 use crate::blobs::{Blobs, Buffer};
-use crate::log::Throttle;
 use crate::mailbox::{Inbox, News};
 use crate::net::{Connection, IoQueue, Line, Returned, Switchboard};
 use crate::os::{self, process::Process};
@@ -42,13 +43,9 @@ const NOTICE_BACKLOG_LIMIT_ITEMS: usize = 64 << 10;
 /// How long replies wait for a damaged blob to be fetched again. It may be gone, or its rebuild may need the very core
 /// that the waiting worker holds. So the session then ends, at no cost in retries, and the node decides afresh.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(3);
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-/// Any user can connect, and so keep the queue from ever being empty.
-const ACCEPTS_PER_TURN: usize = 64;
 
 pub struct Sessions {
-    listener: UnixListener,
-    accept_at: Option<Time>,
+    _acceptor: Acceptor,
     lines: Switchboard<Session>,
     /// Those with chunks still to send, or to be shut once all is sent.
     draining: Set<SessionId>,
@@ -61,24 +58,21 @@ pub struct Sessions {
     favours: Favours,
     pub template: Template,
     pub consoles: Consoles,
-    complaints: Throttle,
     worker_cpu_us: u64,
 }
 
 impl Sessions {
     pub fn new(
         node: NodeId,
-        listener: UnixListener,
+        acceptor: Acceptor,
         template: Template,
         registry: &Registry,
         io_queue: Arc<IoQueue>,
     ) -> io::Result<Self> {
-        os::watch(registry, &listener, tokens::LISTENER)?;
         let lines = Switchboard::new(registry, tokens::SESSIONS)?.with_io_queue(io_queue);
-        let (draining, stranded, departed, deaths, favours, complaints) = Default::default();
+        let (draining, stranded, departed, deaths, favours) = Default::default();
         Ok(Sessions {
-            listener,
-            accept_at: None,
+            _acceptor: acceptor,
             lines,
             draining,
             stranded,
@@ -87,30 +81,15 @@ impl Sessions {
             favours,
             template,
             consoles: Consoles::new(node, registry)?,
-            complaints,
             worker_cpu_us: 0,
         })
     }
 
-    pub fn accept(&mut self, now: Time, blobs: &Blobs) {
-        self.accept_at = None;
-        for _ in 0..ACCEPTS_PER_TURN {
-            let admitted = match self.listener.accept() {
-                Ok((socket, _)) => socket.set_nonblocking(true).map_err(Into::into).and_then(|()| {
-                    let pid = unix::admit(&socket, blobs.store.arena.as_fd())?;
-                    Ok::<_, upwell_link::Error>(self.add_local(Connection::plain(socket), pid)?)
-                }),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                Err(error) => {
-                    self.accept_at = Some(now + ACCEPT_PAUSE);
-                    return self.complaints.log(format_args!("cannot accept a local client: {error}"));
-                }
-            };
-            if let Some(error) = admitted.err().filter(upwell_link::Error::is_mismatch) {
-                self.complaints.log(format_args!("a local client was turned away: {error}"));
-            }
+    /// One that cannot be admitted is hung up on.
+    pub fn admit(&mut self, socket: UnixStream, blobs: &Blobs) {
+        if let (Ok(()), Ok(pid)) = (socket.set_nonblocking(true), unix::admit(&socket, blobs.store.arena.as_fd())) {
+            _ = self.add_local(Connection::plain(socket), pid);
         }
-        self.accept_at = Some(now);
     }
 
     fn add_local(&mut self, connection: Connection, pid: u32) -> io::Result<()> {
@@ -359,9 +338,6 @@ impl Sessions {
         if let Some(reports) = self.template.new_reports.take() {
             self.consoles.listen_to(reports);
         }
-        if self.accept_at.is_some_and(|due| due <= now) {
-            self.accept(now, blobs);
-        }
     }
 
     fn give_up(&mut self, now: Time, id: SessionId, inbox: &mut Inbox) {
@@ -397,7 +373,6 @@ impl Sessions {
 
     pub fn deadline(&self) -> Option<Time> {
         earliest([
-            self.accept_at,
             self.template.deadline(),
             self.deaths.deadline(),
             self.favours.deadline(),
