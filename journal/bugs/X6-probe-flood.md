@@ -9,7 +9,20 @@ Test: `tests/bugs/security/http_flood_fails_liveness_probe.py`.
 
 Cost: `/metrics` may be 50 ms old.
 
-## Still open
+That thread still started another for every other request, so a flood of those outran it. And 64 idle connections pushed out a dashboard's request
+that was waiting for its answer. It now answers `/metrics` and small files itself too, and starts a thread only for a request with the token, which nothing
+pushes out. The rest go to two bounded queues, one for whole requests and one for unfinished ones.
 
-A flood that is faster than one thread can accept still fills the queue, and one can crowd out `/metrics` and the dashboard. A probe
-has no key, so nothing tells it from the flood: only a firewall can. No program shows it, since that depends on the machine's speed.
+Test: `strangers_cannot_push_out_a_slow_request_that_is_trusted` in `crates/watch/src/http.rs`.
+
+What is left is what a stranger can do to any server: fill the kernel's queue, or crowd out the page's one large file by asking for it. Only a firewall
+tells that from a probe. Below, a node is beside the least that a server can be, a loop of `accept`, `read`, `send` and `close` in C. Each flood was a process in C that
+connects and asks without pause, on 32 busy cores. The figures are the probes, of 200, that had no answer within a second.
+
+| Floods | Asking for | A node | The loop in C |
+|---|---|---|---|
+| 4 | `/healthz`, or the large file | 0 | 0 |
+| 8 | `/healthz` | 1 | 4 |
+| 8 | The large file | 11 | 14 |
+| 12 | `/healthz` | 7 | 190 |
+| 12 | The large file | 23 | 67 |

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc, mpsc::SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 const MAX_CONNECTIONS: usize = 64;
 /// The thread of a connection that is pushed out lives on until it has its answer.
 const MAX_THREADS: usize = 4 * MAX_CONNECTIONS;
+pub(crate) const QUICK_BYTES: usize = 32 << 10;
 const BACKLOG: libc::c_int = 4096;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_HEADERS: usize = 64;
@@ -20,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Tracebacks and labels come from users' programs, so the page may run nothing but its own files.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+type Answer = Arc<dyn Fn(Request) -> Response + Send + Sync>;
 
 pub struct Request<'a> {
     pub path: &'a str,
@@ -70,50 +73,68 @@ impl Response {
     }
 }
 
-/// `quick` answers what any stranger may ask, at once and with no thread, so that no flood pushes such a request out.
+/// The accepting thread must keep up with a flood, or the kernel drops everybody's connections. So it starts a thread
+/// only for a request that `is_trusted`, which nothing pushes out. `quick` answers at once what any stranger may ask,
+/// in at most [`QUICK_BYTES`].
 pub(crate) fn serve(
     listener: TcpListener,
     quick: impl Fn(&Request) -> Option<Response>,
+    is_trusted: impl Fn(&Request) -> bool,
     answer: impl Fn(Request) -> Response + Send + Sync + 'static,
 ) -> ! {
-    await_requests_in_kernel(&listener);
-    let (answer, mut open, mut buffer) = (Arc::new(answer), VecDeque::new(), vec![0; MAX_REQUEST_BYTES]);
+    configure(&listener);
+    let (answer, mut buffer): (Answer, _) = (Arc::new(answer), vec![0; MAX_REQUEST_BYTES]);
+    let [whole, unfinished] = [(); 2].map(|()| serve_strangers(answer.clone()));
     loop {
-        match listener.accept() {
-            Ok((stream, _)) if answer_at_once(&stream, &mut buffer, &quick).is_some() => {}
-            Ok((stream, _)) if Arc::strong_count(&answer) <= MAX_THREADS => {
-                let (answer, stream) = (answer.clone(), Arc::new(stream));
-                make_room(&mut open);
-                open.push_back(Arc::downgrade(&stream));
-                // A connection that fails concerns only its client.
-                let _ = thread::Builder::new().name("http".into()).spawn(move || converse(&stream, &*answer));
+        let Ok((mut stream, _)) = listener.accept() else {
+            thread::sleep(ACCEPT_PAUSE);
+            continue;
+        };
+        let count = stream.set_nonblocking(true).and_then(|()| stream.peek(&mut buffer)).unwrap_or(0);
+        match Request::parse(&buffer[..count]).ok().flatten() {
+            Some(request) if let Some(response) = quick(&request) => {
+                _ = stream.read(&mut buffer).and_then(|_| stream.write_all(response.encode().as_bytes()));
             }
-            Ok(_) => {}
-            Err(_) => thread::sleep(ACCEPT_PAUSE),
+            Some(request) if is_trusted(&request) => start_conversation(stream.into(), answer.clone()),
+            Some(_) => _ = whole.try_send(stream),
+            None => _ = unfinished.try_send(stream),
         }
     }
 }
 
-/// So a connection is accepted with its first bytes, which are all of a probe's request.
-fn await_requests_in_kernel(listener: &TcpListener) {
-    let (socket, seconds) = (listener.as_raw_fd(), PATIENCE.as_secs() as libc::c_int);
-    let (value, size) = ((&raw const seconds).cast(), size_of_val(&seconds) as libc::socklen_t);
-    // SAFETY: the socket is open, and the value has the size that is given.
-    unsafe {
-        libc::setsockopt(socket, libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, value, size);
-        libc::listen(socket, BACKLOG);
-    }
+/// Gives a thread to each connection that is sent, as far as there is room.
+fn serve_strangers(answer: Answer) -> SyncSender<TcpStream> {
+    let (sender, streams) = mpsc::sync_channel(MAX_CONNECTIONS);
+    _ = thread::Builder::new().name("http".into()).spawn(move || {
+        let (counted, mut open) = (Arc::new(move |request: Request| answer(request)), VecDeque::new());
+        for stream in streams.iter().filter(|_| Arc::strong_count(&counted) <= MAX_THREADS).map(Arc::new) {
+            make_room(&mut open);
+            open.push_back(Arc::downgrade(&stream));
+            start_conversation(stream, counted.clone());
+        }
+    });
+    sender
 }
 
-fn answer_at_once(
-    mut stream: &TcpStream,
-    buffer: &mut [u8],
-    quick: impl Fn(&Request) -> Option<Response>,
-) -> Option<()> {
-    let count = stream.set_nonblocking(true).and_then(|()| stream.peek(buffer)).ok()?;
-    let response = quick(&Request::parse(&buffer[..count]).ok()??)?;
-    _ = stream.read(buffer).and_then(|_| stream.write_all(response.encode().as_bytes()));
-    Some(())
+/// A connection that fails concerns only its client.
+fn start_conversation(stream: Arc<TcpStream>, answer: Answer) {
+    _ = thread::Builder::new().name("http".into()).spawn(move || converse(&stream, &*answer));
+}
+
+/// So a connection is accepted with its first bytes, which are all of a probe's request, and has room for its answer.
+fn configure(listener: &TcpListener) {
+    let socket = listener.as_raw_fd();
+    let options = [
+        (libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, PATIENCE.as_secs() as libc::c_int),
+        (libc::SOL_SOCKET, libc::SO_SNDBUF, 4 * QUICK_BYTES as libc::c_int),
+    ];
+    // SAFETY: the socket is open, and each value has the size that is given.
+    unsafe {
+        for (level, name, value) in options {
+            libc::setsockopt(socket, level, name, (&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        }
+        libc::listen(socket, BACKLOG);
+    }
 }
 
 fn make_room(open: &mut VecDeque<Weak<TcpStream>>) {
@@ -125,7 +146,7 @@ fn make_room(open: &mut VecDeque<Weak<TcpStream>>) {
     }
 }
 
-fn converse(mut stream: &TcpStream, answer: &impl Fn(Request) -> Response) -> io::Result<()> {
+fn converse(mut stream: &TcpStream, answer: &dyn Fn(Request) -> Response) -> io::Result<()> {
     let (mut buffer, mut filled, began) = (vec![0; MAX_REQUEST_BYTES], 0, Instant::now());
     stream.set_nonblocking(false)?;
     let response = loop {
@@ -152,7 +173,7 @@ mod tests {
     fn idle_connections_cannot_keep_a_probe_out() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        thread::spawn(move || serve(listener, |_| None, |_| Response::text(200, "ok")));
+        thread::spawn(move || serve(listener, |_| None, |_| false, |_| Response::text(200, "ok")));
 
         let _idle: Vec<_> = (0..MAX_CONNECTIONS + 10)
             .map(|_| TcpStream::connect(address).unwrap())
@@ -162,5 +183,31 @@ mod tests {
         probe.write_all(b"GET /healthz HTTP/1.1\r\n\r\n").unwrap();
         probe.read_to_string(&mut answer).unwrap();
         assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
+    }
+
+    #[test]
+    fn strangers_cannot_push_out_a_slow_request_that_is_trusted() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, gate) = (listener.local_addr().unwrap(), Arc::new(std::sync::Barrier::new(2)));
+        let held = gate.clone();
+        let answer = move |request: Request| {
+            _ = (request.path == "/slow").then(|| [held.wait(), held.wait()]);
+            Response::text(200, "ok")
+        };
+        thread::spawn(move || serve(listener, |_| None, |request| request.path == "/slow", answer));
+        let send =
+            |text: &str| TcpStream::connect(address).map(|mut it| (it.write_all(text.as_bytes()), it).1).unwrap();
+
+        let slow = send("GET /slow HTTP/1.1\r\n\r\n");
+        gate.wait();
+        let idle: Vec<_> = (0..MAX_CONNECTIONS + 10).map(|_| send("G")).collect();
+        // One is hung up on, once they are too many.
+        let is_open = |mut it: &TcpStream| it.read(&mut [0]).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock);
+        idle.iter().for_each(|it| it.set_nonblocking(true).unwrap());
+        while idle.iter().all(is_open) {
+            thread::yield_now();
+        }
+        gate.wait();
+        assert!(io::read_to_string(slow).unwrap().starts_with("HTTP/1.1 200"));
     }
 }

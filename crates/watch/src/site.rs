@@ -8,7 +8,7 @@ use subtle::ConstantTimeEq;
 use upwell_link::Key;
 use upwell_protocol::watch::Query;
 
-use crate::http::{self, Request, Response};
+use crate::http::{self, QUICK_BYTES, Request, Response};
 use crate::{Error, Line, Monitor, Sighting, explain, metrics};
 
 /// Any number of pages share one round in this long. With no page open, no node is asked anything.
@@ -36,8 +36,8 @@ pub struct Site {
     watch: Mutex<Watch>,
 }
 
-/// What the node that is serving says of itself.
-type Answer = Arc<Result<Sighting, Error>>;
+/// Whether the node that is serving is ready, and its metrics.
+type Answer = Arc<Result<(bool, String), Error>>;
 
 struct Watch {
     monitor: Monitor,
@@ -59,19 +59,32 @@ impl Site {
 
     pub fn serve(self, listener: TcpListener) -> ! {
         let site = Arc::new(self);
-        let quick =
-            |request: &Request| matches!(request.path, "/healthz" | "/readyz").then(|| site.probe(request.path))?;
         let shared = Arc::clone(&site);
-        http::serve(listener, quick, move |request| shared.answer(request))
+        let quick = |request: &Request| site.public(request.path, QUICK_BYTES);
+        http::serve(listener, quick, |request| site.is_token(request.bearer), move |request| shared.answer(request))
+    }
+
+    /// What needs no token, if it is no longer than that.
+    fn public(&self, path: &str, max_bytes: usize) -> Option<Response> {
+        match FILES.iter().find(|(name, ..)| *name == path) {
+            Some((_, content_type, body)) => {
+                (body.len() <= max_bytes).then(|| Response { status: 200, content_type, body: body.to_string() })
+            }
+            None if matches!(path, "/healthz" | "/readyz" | "/metrics") => {
+                self.probe(path).filter(|response| response.body.len() <= max_bytes)
+            }
+            None => None,
+        }
+    }
+
+    fn is_token(&self, bearer: &[u8]) -> bool {
+        bearer.ct_eq(self.key.token().as_bytes()).into()
     }
 
     fn answer(&self, Request { path, bearer }: Request) -> Response {
-        if let Some((_, content_type, body)) = FILES.iter().find(|(name, ..)| *name == path) {
-            return Response { status: 200, content_type, body: body.to_string() };
-        }
         match (path, path.strip_prefix("/api/explain/").map(str::parse)) {
-            ("/healthz" | "/readyz" | "/metrics", _) if let Some(response) = self.probe(path) => response,
-            _ if !bool::from(bearer.ct_eq(self.key.token().as_bytes())) => {
+            _ if let Some(response) = self.public(path, usize::MAX) => response,
+            _ if !self.is_token(bearer) => {
                 Response::text(401, "This needs the cluster's token. Open the link that `upwell dashboard` prints.")
             }
             ("/api/snapshot", _) => json(self.snapshot()),
@@ -100,20 +113,18 @@ impl Site {
         own.take_if(|(at, _)| at.elapsed() > PROBE_FRESH);
         let sighting = own
             .get_or_insert_with(|| {
-                let sighting = Arc::new(Sighting::local(socket, &Query::default()));
-                (Instant::now(), sighting)
+                let sighting = Sighting::local(socket, &Query::default());
+                (Instant::now(), Arc::new(sighting.map(|it| (it.seen.status.ready, metrics::render(&it.seen)))))
             })
             .1
             .clone();
         drop(own);
         Some(match (path, &*sighting) {
             (_, Err(error)) => Response::text(503, format_args!("The node does not answer: {error}")),
-            ("/metrics", Ok(it)) => {
-                Response { status: 200, content_type: "text/plain; version=0.0.4", body: metrics::render(&it.seen) }
+            ("/metrics", Ok((_, metrics))) => {
+                Response { status: 200, content_type: "text/plain; version=0.0.4", body: metrics.clone() }
             }
-            ("/readyz", Ok(it)) if !it.seen.status.ready => {
-                Response::text(503, "It is joining, draining or not saving.")
-            }
+            ("/readyz", Ok((false, _))) => Response::text(503, "It is joining, draining or not saving."),
             _ => Response::text(200, "ok"),
         })
     }
