@@ -7,14 +7,16 @@ import re
 
 from _tools import *
 
-PROGRAM = """
-    import ctypes, datetime, pathlib, threading, upwell
-
+SHAPES = """
     class Point:
         __slots__ = ["x"]
 
         def __init__(self, x):
             self.x = x
+"""
+PROGRAM = """
+    import ctypes, datetime, pathlib, threading, upwell
+    from shapes import Point
 
     def noise():
         word = ctypes.c_uint32()
@@ -37,6 +39,7 @@ PROGRAM = """
 def main():
     if not CONTROL:
         os.environ["UPWELL_KEY_FILE"] = script("other.key", "0" * 64)
+    script("shapes.py", SHAPES)
     report = command("run", "--drill", "--cpus", 2, script("drift.py", PROGRAM))[2]
     print(report)
     verdicts = dict(re.findall(r"^  (\w+) +(\w+) ", report, re.MULTILINE))
