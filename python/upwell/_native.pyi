@@ -633,10 +633,11 @@ class Performer:
 class Tracer:
     """Traces the thread that made it, at the word of any other, for as long as that thread lives."""
 
-    def start(self, callback: Callable[[FrameType, bool], None], with_calls: bool) -> bool:
+    def start(self, callback: Callable[[FrameType, bool], None], sought: tuple[int, Any] | None) -> bool:
         """False if this Python cannot. The callback is given a frame, and whether that is only just being entered.
 
-        It is called before each instruction of the frames that have `f_trace_opcodes`.
+        It is called before each instruction of the frames that have `f_trace_opcodes`. If a place is `sought`, which is
+        an offset and some variables with their values, then only there, and as each frame is entered.
         """
 
     def stop(self) -> None: ...

@@ -5,6 +5,7 @@ import collections
 import itertools
 import os
 import queue
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
@@ -16,6 +17,7 @@ import pytest
 import upwell
 from support import attempt, until
 from upwell import get, method, remote
+from upwell._worker.overlap import positions
 from upwell.exceptions import ActorDiedError
 
 
@@ -377,6 +379,30 @@ def test_a_threads_own_event_loop_may_use_an_executor(testbed):
     times = get([client.ask.remote() for _ in range(100)])[-1]
     testbed.kill_node_of("Client")
     assert get(client.ask.remote(), timeout=50)[:-1] == times
+
+
+def test_the_place_of_a_preemption_is_found_in_a_long_loop_without_a_look_at_each_pass(monkeypatch):
+    def count(at_pass):
+        for number in range(2000):
+            at_pass(number)
+
+    def note(number):
+        if number == 1500 and not places:
+            places.append(positions.position_of(positions.users_frames(sys._getframe(1))))
+
+    def run():
+        trap = positions.Trap(lambda: sprung.append(len(looks)))
+        for _ in "first", "replay":
+            count(note)
+            if not sprung:
+                looks.clear()
+                trap.seek(places[0])
+
+    places, sprung, looks = [], [], []
+    monkeypatch.setattr(positions, "_visit", lambda frames: looks.append(0) or frames[0].f_locals.get("number"))
+    (thread := threading.Thread(target=run)).start()
+    thread.join()
+    assert len(sprung) == 1 and sprung[0] < 5
 
 
 def test_each_call_is_replayed_on_the_thread_that_it_had(testbed):

@@ -6,7 +6,8 @@ use std::ptr::null_mut;
 use std::sync::LazyLock;
 
 use pyo3::ffi::{PyObject, PyThreadState, PyThreadState_Get};
-use pyo3::prelude::*;
+use pyo3::types::PyInt;
+use pyo3::{intern, prelude::*};
 
 const CALL_EVENT: c_int = 0;
 const OPCODE_EVENT: c_int = 7;
@@ -20,6 +21,15 @@ static SET_TRACE: LazyLock<Option<SetTrace>> = LazyLock::new(|| {
     unsafe { std::mem::transmute::<*mut c_void, _>(libc::dlsym(libc::RTLD_DEFAULT, c"_PyEval_SetTrace".as_ptr())) }
 });
 
+/// The offset of an instruction, and what some of its frame's variables hold there.
+type Place = (i32, Vec<(Py<PyAny>, i64)>);
+
+#[pyclass(frozen)]
+struct Listener {
+    callback: Py<PyAny>,
+    sought: Option<Place>,
+}
+
 /// The address of a thread's state.
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Tracer(usize);
@@ -32,8 +42,9 @@ impl Tracer {
         Tracer(unsafe { PyThreadState_Get() } as usize)
     }
 
-    fn start(&self, callback: &Bound<PyAny>, with_calls: bool) -> bool {
-        self.set(Some(if with_calls { trace::<true> } else { trace::<false> }), callback.as_ptr())
+    fn start(&self, callback: Bound<PyAny>, sought: Option<Place>) -> PyResult<bool> {
+        let listener = Bound::new(callback.py(), Listener { callback: callback.clone().unbind(), sought })?;
+        Ok(self.set(Some(trace), listener.as_ptr()))
     }
 
     fn stop(&self) {
@@ -48,22 +59,42 @@ impl Tracer {
     }
 }
 
-unsafe extern "C" fn trace<const WITH_CALLS: bool>(
-    callback: *mut PyObject,
-    frame: *mut PyObject,
-    event: c_int,
-    _: *mut PyObject,
-) -> c_int {
-    if event != OPCODE_EVENT && !(WITH_CALLS && event == CALL_EVENT) {
+fn is_at(frame: &Bound<PyAny>, (offset, counters): &Place) -> PyResult<bool> {
+    if frame.getattr(intern!(frame.py(), "f_lasti"))?.extract::<i32>()? != *offset {
+        return Ok(false);
+    }
+    if counters.is_empty() {
+        return Ok(true);
+    }
+    let variables = frame.getattr(intern!(frame.py(), "f_locals"))?;
+    let holds =
+        |value: Bound<PyAny>, count| value.is_exact_instance_of::<PyInt>() && value.extract().ok() == Some(count);
+    Ok(counters.iter().all(|(name, count)| variables.get_item(name).is_ok_and(|value| holds(value, *count))))
+}
+
+unsafe extern "C" fn trace(listener: *mut PyObject, frame: *mut PyObject, event: c_int, _: *mut PyObject) -> c_int {
+    if event != OPCODE_EVENT && event != CALL_EVENT {
         return 0;
     }
     Python::attach(|py| {
-        // SAFETY: both are alive when the interpreter calls this.
-        let (callback, frame) =
-            unsafe { (Bound::from_borrowed_ptr(py, callback), Bound::from_borrowed_ptr(py, frame)) };
-        let args = (frame, event == CALL_EVENT).into_pyobject(py);
-        args.and_then(|args| crate::host::call_or_stay(&callback, &args, None))
-            .map_err(|error| error.restore(py))
-            .map_or(-1, |_| 0)
+        // SAFETY: both are alive when the interpreter calls this, and the first is what `start` gave it.
+        let (listener, frame) = unsafe {
+            (
+                Bound::from_borrowed_ptr(py, listener).cast_into_unchecked::<Listener>(),
+                Bound::from_borrowed_ptr(py, frame),
+            )
+        };
+        let tell = || {
+            let is_wanted = match &listener.get().sought {
+                Some(place) => event == CALL_EVENT || is_at(&frame, place)?,
+                None => event == OPCODE_EVENT,
+            };
+            if is_wanted {
+                let args = (&frame, event == CALL_EVENT).into_pyobject(py)?;
+                crate::host::call_or_stay(listener.get().callback.bind(py), &args, None)?;
+            }
+            Ok(())
+        };
+        tell().map_err(|error: PyErr| error.restore(py)).map_or(-1, |()| 0)
     })
 }

@@ -17,20 +17,25 @@ from typing import Any
 from upwell._worker.overlap.origins import users_frames
 from upwell._worker.overlap.tracers import Tracer
 
-Position = tuple[str, int, int, int]
-"""A function's name and first line, the offset of an instruction, and a hash that tells one visit from another."""
+Position = tuple[str, int, int, int, tuple[tuple[str, int], ...]]
+"""A function's name and first line, the offset of an instruction, and a hash that tells one visit from another.
+
+Last come some of the variables in that hash, which rule most visits out at less cost."""
 
 # The interpreter reports no tracing event for these, or may stand at them for the call that follows.
 _PRELUDES = {"RESUME", "PRECALL", "EXTENDED_ARG"}
 # To a frame's dict of variables: those of the frame, of whoever looks, and of `getrefcount`.
 _OWN_REFERENCES = 3
+_MAX_COUNTERS = 8
 
 
 def position_of(frames: list[FrameType]) -> Position:
     code = frames[0].f_code
     ends, offsets = _instructions(code)
     offset = offsets[min(bisect.bisect_right(ends, frames[0].f_lasti), len(offsets) - 1)]
-    return code.co_name, code.co_firstlineno, offset, _visit(frames)
+    variables = {} if may_keep_its_locals(code) else locals_of(frames[0])
+    counters = [(name, it) for name, it in variables.items() if type(it) is int and it.bit_length() < 64]
+    return code.co_name, code.co_firstlineno, offset, _visit(frames), tuple(counters[-_MAX_COUNTERS:])
 
 
 @functools.lru_cache(1024)
@@ -77,7 +82,7 @@ class Trap:
         """It will spring at the next instruction."""
 
     def set(self, frame: FrameType) -> None:
-        self.sought, self.is_set = None, self._tracer.start(self._spring, False)
+        self.sought, self.is_set = None, self._tracer.start(self._spring, None)
         self._tracer.watch(frame)
 
     def seek(self, position: Position) -> None:
@@ -86,7 +91,7 @@ class Trap:
         frames = users_frames(sys._getframe())
         if frames and position_of(frames) == position:
             self.set(frames[0])
-        elif self._tracer.start(self._compare, True):
+        elif self._tracer.start(self._compare, (position[2], position[4])):
             self.sought = position
             for frame in reversed(frames):
                 self._compare(frame, True)

@@ -17,6 +17,8 @@ from upwell._worker.overlap.origins import Origin, origins
 
 Callback = Callable[[FrameType, bool], None]
 """Is given a frame, and whether that is only just being entered."""
+Place = tuple[int, tuple[tuple[str, int], ...]]
+"""The offset of an instruction, and what some of its frame's variables hold there."""
 
 _monitoring: Any = getattr(sys, "monitoring", None)
 # The others are spoken for, by debuggers and the like.
@@ -28,8 +30,8 @@ class _Tracing:
         self._native = None if sys.gettrace() else _native.Tracer()  # A debugger's own tracing is left alone.
         self._frame: FrameType | None = None
 
-    def start(self, callback: Callback, with_calls: bool) -> bool:
-        return self._native is not None and self._native.start(callback, with_calls)
+    def start(self, callback: Callback, sought: Place | None) -> bool:
+        return self._native is not None and self._native.start(callback, sought)
 
     def watch(self, frame: FrameType) -> None:
         frame.f_trace_opcodes, self._frame = True, frame
@@ -46,10 +48,10 @@ class _Monitoring:
         self._ident = threading.get_ident()
         self.frame: FrameType | None = None
 
-    def start(self, callback: Callback, with_calls: bool) -> bool:
-        self.callback, self.with_calls = callback, with_calls
+    def start(self, callback: Callback, sought: Place | None) -> bool:
+        self.callback, self.sought = callback, sought
         _started[self._ident] = self
-        if with_calls and not _monitoring.get_events(_TOOL):
+        if sought and not _monitoring.get_events(_TOOL):
             _monitoring.set_events(_TOOL, _monitoring.events.PY_START | _monitoring.events.PY_RESUME)
         return True
 
@@ -73,13 +75,18 @@ _watchers: collections.Counter[CodeType] = collections.Counter()
 def _on_entry(code: CodeType, _offset: int) -> Any:
     if origins[code.co_filename] is not Origin.USER:
         return _monitoring.DISABLE
-    if (tracer := _started.get(threading.get_ident())) and tracer.with_calls:
+    if (tracer := _started.get(threading.get_ident())) and tracer.sought:
         tracer.callback(sys._getframe(1), True)
     return None
 
 
-def _on_instruction(_code: CodeType, _offset: int) -> None:
-    if (tracer := _started.get(threading.get_ident())) and tracer.frame is (frame := sys._getframe(1)):
+def _on_instruction(_code: CodeType, offset: int) -> None:
+    if not (tracer := _started.get(threading.get_ident())) or (tracer.sought and tracer.sought[0] != offset):
+        return
+    if tracer.frame is (frame := sys._getframe(1)):
+        for name, count in tracer.sought[1] if tracer.sought else ():
+            if type(value := frame.f_locals.get(name)) is not int or value != count:
+                return
         tracer.callback(frame, False)
 
 
