@@ -10,7 +10,7 @@ import dis
 import functools
 import inspect
 from collections.abc import Iterator
-from types import CodeType, FunctionType
+from types import CellType, CodeType, FunctionType
 
 _NAMES = frozenset(
     {"get_ident", "get_native_id", "ident", "native_id", "current_process", "getpgrp"}
@@ -32,7 +32,7 @@ def _takes_an_address(code: CodeType) -> bool:
 
 
 def _code_of(cls: type) -> set[CodeType]:
-    """Of its methods, and of the functions of their own modules that they name."""
+    """Of its methods, and of the functions that they have captured, or name in their own modules."""
     members = [member for base in cls.__mro__ for member in vars(base).values()]
     functions = [it.fget if isinstance(it, property) else getattr(it, "__func__", it) for it in members]
     functions = [inspect.unwrap(it) for it in functions if type(it) is FunctionType]
@@ -41,8 +41,16 @@ def _code_of(cls: type) -> set[CodeType]:
         if type(function := functions.pop()) is FunctionType and function.__code__ not in codes:
             codes.update(own := list(_with_inner(function.__code__)))
             named = (function.__globals__.get(name) for code in own for name in code.co_names)
+            functions += filter(None, map(_content_of, function.__closure__ or ()))
             functions += [it for it in named if type(it) is FunctionType and it.__globals__ is function.__globals__]
     return codes
+
+
+def _content_of(cell: CellType) -> FunctionType | None:
+    try:
+        return it if type(it := cell.cell_contents) is FunctionType else None
+    except ValueError:  # It is empty.
+        return None
 
 
 def _with_inner(code: CodeType) -> Iterator[CodeType]:
