@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._process import thread
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import disks, maps, markers, outside
+from upwell._worker.inputs import disks, large_files, maps, markers, outside
 from upwell._worker.inputs.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -29,6 +29,7 @@ _SHARE_READ = 16
 """...and a larger one once one part in this many has been read..."""
 _MAX_EXPOSED_BYTES = 32 << 20
 """...or once native code is given its number, if it is no larger than this. That code may want little of it."""
+_MAX_KEPT_BYTES = 256 << 20
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
 _OTHER_USES = 5
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
@@ -498,6 +499,8 @@ class Handle:
         if is_news and is_unsaved and Recorder.is_recording():
             record(self._token, is_mapped)
             outside.save(self._name, is_done=self._is_author and not is_mapped)
+        if self._is_too_large and not self._is_exposed and self._read_bytes >= self._size_bytes > _MAX_KEPT_BYTES:
+            large_files.note_read(self._size_bytes)
         if is_mapped or self._ending == (True,):
             maps.begin_call()
 

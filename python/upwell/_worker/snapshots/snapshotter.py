@@ -21,7 +21,7 @@ from upwell._native import Capturer, Performer, Recorder, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import locations, made, native_reads
+from upwell._worker.inputs import large_files, locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, signals
 from upwell._worker.snapshots.limits import Limits
@@ -74,6 +74,7 @@ class Snapshotter:
         process.snapshot_hooks += self._open_files, self.locked_files, Limits(), Pools()
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
+            large_files.take_savepoint = self._take_if_small
 
     def obstacle(self) -> str | None:
         """Why this process can have no snapshots, if that is known without trying one."""
@@ -162,6 +163,17 @@ class Snapshotter:
                 if process.actor is None or process.actor.uses_pickles():
                     break
             return False
+
+    def _take_if_small(self, max_bytes: int) -> None:
+        """For a task."""
+        run = thread.run
+        with unrecorded(), native_reads.unseen():
+            is_small = not self.obstacle() and memory.own_bytes() <= max_bytes
+        if run and is_small:
+            if self._step is None or self._step[0] != run.id:
+                self._step = run.id, time.monotonic()
+            self.is_in_use = True
+            self.with_reply(run)
 
     def _await_writer(self) -> None:
         while self._is_busy():
