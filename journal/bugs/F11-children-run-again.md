@@ -23,3 +23,5 @@ Its result is now logged too, up to 1 MB, and a replay is given that.
 **Still open.** A child that was running at the death dies with its worker, and is started again from its beginning, so what it had done to files is done twice. So is a child that
 is talked to on a socket or stopped by a signal, one of an async actor's loop, and a `multiprocessing.Process`. Leaving it out would lose the state that it holds, and
 nothing here can record another program's system calls. `tests/bugs/files/running_child_appends_twice.py` shows it.
+
+To cut the files that its command names back to their first sizes, before it is started again, was tried. That program was then right, but a line that another process had appended meanwhile was lost.

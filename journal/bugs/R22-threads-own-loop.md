@@ -13,3 +13,9 @@ They are now a library's, and what the loop has read is logged with the next out
 **Tests.** `test_the_timers_of_a_threads_own_event_loop_fire_between_the_same_calls` and `test_a_threads_own_event_loop_may_use_an_executor` in `tests/recovery/test_threads.py`.
 
 **Cost.** A turn for each sleep.
+
+## Still open
+
+A thread that only reads a child's pipe takes no turn for a line, so a call that counts the lines so far may count others in a replay (`tests/bugs/reruns/thread_follows_a_childs_output.py`). With a turn for each, the replay would
+wait for the new child to print as many, which may take as long as the first did, or for ever. Nor is it recorded in which order the coroutines of a call's own `asyncio.run` wake from their sleeps
+(`own_coroutines_wake_in_another_order.py`). Either ends an actor whose reply shows it.

@@ -20,4 +20,7 @@ newer one, which was then not numbered. The older ones are now kept alive, and i
 ## Still open
 
 An actor whose reply rests on something unrecorded, such as a C library's entropy or a read inside `unrecorded`, still dies for good when it is replayed
-(`actor_replying_with_native_entropy_dies.py`). `checkpoint="every_call"` avoids it. What is left to try is to checkpoint with its reply any call that has made such a read.
+(`actor_replying_with_native_entropy_dies.py`). `checkpoint="every_call"` avoids it. So does one whose reply has an object's default `repr`. What Python can see is now recorded or excused: [R20](R20-actor-reports-on-its-process.md).
+
+To checkpoint with its reply each call that enters `unrecorded` was tried. The actor came back, at 80 ms a call on a crowded machine. It was left out, since the image would put on every disk the very secret
+that `unrecorded` is there to keep off them. And a draw by C shows nothing that could set it off.

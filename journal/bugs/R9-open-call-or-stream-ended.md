@@ -18,3 +18,6 @@ It gives up if a value recurs, or at 256 MB. The tests are `stream_mixes_two_ord
 
 Still open: a stream whose *values* rest on something unrecorded begins with one run's and ends with another's, with a warning (`stream_mixes_two_runs.py`). The first run's later
 items died with it, so the only other choice is to end the stream, which `on_divergence="fail"` does. The chaos checker expects that one check to fail, and only for such a stream.
+
+A savepoint ahead of each item was tried, and is right, but took 0.1 s an item on a crowded machine. Nothing shows which generators need it: OpenSSL draws from a pool in its own memory, with no system call.
+Short of that no engine can do better, since the token that the next item must carry was in no place but that memory and the items, whose meaning it does not know.
