@@ -30,3 +30,7 @@ Equal bytes may then be another's, and to leave them out would lose a line. Clos
 [The documents](../../docs/inputs.md#changes-are-made-once) list what no engine can give. A `flock` is recorded too, and is taken again if its file was still open. Besides: a child that is waited for in a later call than
 started it, or that may have been talked to in a way that is not recorded, is started again. And code that keeps ending its own process is at last made to forget
 its tape, changes included ([A2](A2-kills-redraw-inputs.md)). Keeping them would hand it back the very file that kills it.
+
+**Still open: a retry acts on a log that is not saved.** If a worker dies while it waits for the save ahead of a change, its retry on the same node finds that
+entry, and makes the change without waiting. If the node was cut off and is then lost, the change is made again (`tests/bugs/files/run_ahead_retry_moves_unsaved.py`).
+It happens without running ahead too. What is left to try is to begin a retry only once the log that it is given is saved.
