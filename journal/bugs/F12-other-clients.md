@@ -24,3 +24,4 @@ What was sent on a socket that was open at the death is sent again: `tests/bugs/
 The other sets up a simulation that ends with its connection. The bytes are the same, and before the next line the first must be sent none of the old ones, and the second all of them.
 
 Datagrams are sent again. So is a closed conversation that had TLS, or whose socket was given to `select` or to a second thread, since a replay cannot follow those.
+So is a request whose body has something that is not recorded, as that of `logging.handlers.HTTPHandler` has its thread's number.
