@@ -4,15 +4,18 @@
 
 **Cause.** A call was preempted inside NumPy after a tenth of a millisecond, so two calls added to one array in an order that was not recorded.
 
-**Fix.** In an actor that has reserved one core or none, a threaded call keeps its turn for as long as the kernel says that it is computing, up to 0.1 s of processor time between two of its waits
-(`_worker/overlap/activity.py`). One that waits in a library still lets the others run.
+**Fix.** A threaded call keeps its turn for as long as the kernel says that it is computing (`_worker/overlap/activity.py`). After 0.1 s of processor time its preemption is recorded, but it hands over only
+once its library's call has returned. One that waits in a library still lets the others run. A first fix left out actors with several cores, and calls that computed for longer.
 
-**Tests.** `hogwild_server_dies.py`.
+A replay finds the place of a preemption by tracing. In a long loop of plain Python it never got there, and twelve calls that had taken 6 s were not replayed in 90. Such a call is now set free with no place.
+They still take 24 s, since one that waits long for the interpreter's lock is taken to be waiting in a library, and is given a place.
 
-**Cost.** Such calls no longer use cores that their actor has not reserved. In `python -m benchmarks.overlap`, four threads with NumPy on 200,000 numbers fell from 790 calls a second to 360, and
-on 20,000 they lost nothing. Each figure is of one run on a busy machine. The same rule for the threads of an executor cost two thirds of their rate, so they were left out.
+**Tests.** `hogwild_server_dies.py` and `hogwild_server_on_two_cores_dies.py`.
+
+**Cost.** An actor's threaded calls no longer compute side by side. In `python -m benchmarks.overlap`, four threads with NumPy on 200,000 numbers fell from 790 calls a second to 360, and
+on 20,000 they lost nothing. Each figure is of one run on a busy machine. An executor's threads, and an actor with `recovery="restart"`, still use all of their cores.
 
 ## Still open
 
-Calls still race if the actor has reserved several cores (`hogwild_server_on_two_cores_dies.py`), if they compute for longer, or in an executor's threads. A race cannot be recorded. To hold each reply until
-an image at a lull would make every call wait a tenth of a second. Take a lock.
+The threads of an executor still race (`hogwild_executor_dies.py`). The same rule cured that, and was left out: it cost two thirds of their rate, and an async actor's loop would wait for the very work that it had sent away.
+Calls race too if one library call lasts over a second, or if they run plain Python for over 0.1 s. Others must be let in by then, and a race cannot be recorded. Take a lock.

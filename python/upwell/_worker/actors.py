@@ -123,7 +123,6 @@ class HostedActor:
 
             session, is_recorded = self._loaded.attachment.session, not self.settings.keeps_no_history
             self.background = Background(session, self.driver, self.cls.__name__, self._past, is_recorded=is_recorded)
-            self.background.turns.has_one_core = is_recorded and self.resources.get("CPU", 0) <= 1
             self._past.clear()
         return self.background
 

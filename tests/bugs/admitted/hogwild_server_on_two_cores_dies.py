@@ -1,6 +1,6 @@
-# Bug L6: open, now and then.
-"""As `hogwild_server_dies.py`, but the server has reserved two cores, so its calls compute side by side. Its replay
-races differently, and it is dead for good. It should come back with all of its 300 updates."""
+# Bug L6: fixed.
+"""As `hogwild_server_dies.py`, but the server has reserved two cores, and a few of its calls are long. They computed
+side by side, its replay raced differently, and it was dead for good. It should come back with its 300 updates."""
 
 from _tools import *
 
@@ -11,7 +11,8 @@ class Server:
         self.weights, self.updates = np.zeros(1_000_000), []
 
     def apply(self, number):
-        np.add(self.weights, number, out=self.weights)
+        for _step in range(1 if number > 3 else 600):
+            np.add(self.weights, number, out=self.weights)
         self.updates.append(number)
         return float(self.weights.sum())
 

@@ -45,6 +45,8 @@ class Strand:
     """It is a step that an earlier run has finished."""
     is_stale = False
     """It has come back in an image, and still acts for the background of the process that is gone."""
+    must_yield = False
+    """Its preemption is recorded, but it keeps its turn until its trap springs."""
     blocked_at = 0.0
     tape: Tape | None = None
     """Has its inputs, unless it is a step, which has a tape of its own."""
@@ -156,7 +158,7 @@ class Strand:
         count, depth = self.point
         point = (count, depth + 1) if request is self.request and request is not True else (count + 1, 0)
         self.is_pinned, self.request = True, request
-        if self.part.turns or self.turns.holder is not self:
+        if self.part.turns or self.turns.holder is not self or self.must_yield:
             self._catch_up(point)
         elif self.turns.is_wanted and may_yield and not point[1] and not self.is_finished:
             # Not in the middle of a request, since it may hold the locks of that.
@@ -182,6 +184,9 @@ class Strand:
         self.is_pinned, due, turns = True, self.part.turns, self.turns
         with turns.mutex:  # It may be in the middle of being preempted.
             self.trap.clear()
+            if self.must_yield:
+                self.must_yield, turns.is_wanted = False, True
+                turns.release(self)
         while due and (due[0].point < before if before else due[0].kind != TURN and turns.holder is self):
             turns.release(self)
             if due[0].kind != PREEMPTION:

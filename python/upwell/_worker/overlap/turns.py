@@ -32,6 +32,9 @@ if TYPE_CHECKING:
 # How long a strand may keep others waiting between two synchronisation points. The first is as the interpreter's.
 _SLICE_S = 0.005
 _POOLED_SLICE_S = 0.0001
+# A pooled strand that is computing hands over after this much processor time, once its library's call has returned.
+_COMPUTING_SLICE_S = 0.1
+_MAX_LIBRARY_CALL_S = 1.0
 # One that is running may take further turns ahead of those that wait, until they have waited for this long.
 _FAIRNESS_S = 0.002
 # In the engine's own code or the standard library's waiting code it is about to come to one, or to end.
@@ -93,8 +96,6 @@ class Turns:
         """Those that may show others what they have read without having had a turn."""
         self.private_methods: set[str] = set()
         """Those that begin with long work and then take a lock, which shows that the work itself needs none."""
-        self.has_one_core = False
-        """It has reserved no more, so its calls have no claim to compute side by side."""
         self._activity = Activity()
         self._alarm = _thread.allocate_lock()
         if self.script.has_gaps or len(self.script.parts) > 1:
@@ -291,16 +292,23 @@ class Turns:
     def _watch(self, holder: Strand, held_s: float) -> None:
         if holder.is_pinned or held_s < (_POOLED_SLICE_S if holder.is_pooled or len(self._queue) > 1 else _SLICE_S):
             return
-        is_held_to_turn = self.has_one_core and holder.is_pooled and not holder.thread and not holder.preempted_at
-        if is_held_to_turn and self._activity.is_computing(holder.native_id, (holder, holder.point)):
+        computed_s = None
+        if self.is_recorded and holder.is_pooled and not holder.thread and not holder.preempted_at:
+            computed_s = self._activity.computed_s(holder.native_id, (self._taken, holder.point))
+        if computed_s is not None and computed_s < (_MAX_LIBRARY_CALL_S if holder.must_yield else _COMPUTING_SLICE_S):
             return
+        if holder.must_yield:
+            holder.preempted_at.append(None)
+            return self._preempt(holder)
         top = sys._current_frames()[holder.ident]
         frames = users_frames(top)
         is_busy = origins[top.f_code.co_filename] is Origin.WAITING if frames else holder.thread is None
         if is_busy and held_s < _BUSY_SLICE_S:
             return
         was_at = top, top.f_lasti
-        position = position_of(frames) if frames else None
+        # A replay finds a place by tracing, which is too slow to follow Python for long.
+        is_lost = not frames or (computed_s is not None and self._activity.is_interpreting())
+        position = None if is_lost else position_of(frames)
         places = holder.preempted_at
         is_free = not position or (
             holder.is_pooled and (position[:3] in places or len(places) >= _MAX_POOLED_PREEMPTIONS)
@@ -312,9 +320,12 @@ class Turns:
         if holder.is_pinned or was_at != (top, top.f_lasti):
             return holder.trap.clear()
         self._preempted_at = time.monotonic()
-        places.append(position and position[:3])
         self.script.record(PREEMPTION, holder.name, holder.point, (position, is_free))
-        self._preempt(holder)
+        if position and computed_s is not None:
+            holder.must_yield = True
+        else:
+            places.append(position and position[:3])
+            self._preempt(holder)
 
     def set_free(self, strand: Strand) -> None:
         """Lets it run up to its next synchronisation point without a turn."""
@@ -326,7 +337,7 @@ class Turns:
 
     def _preempt(self, holder: Strand) -> None:
         holder.record_inputs()
-        holder.is_outside, self.holder = True, None
+        holder.is_outside, holder.must_yield, self.holder = True, False, None
         self._wake_next()
 
     def _watch_replay(self, holder: Strand | None, held_s: float) -> None:
@@ -335,7 +346,8 @@ class Turns:
         preemption = None if holder.is_pinned else holder.due_preemption()
         ended = preemption or next(iter(self.script.turns), None)
         took_s = max(ended.at - holder.turn_at, 0.0) if ended else 0.0
-        if preemption and (self._has_searched(holder, held_s, took_s) if holder.trap.sought else held_s > _TICK_S):
+        is_due = held_s > max(_TICK_S, took_s if preemption and not preemption.detail[0] else 0)
+        if preemption and (self._has_searched(holder, held_s, took_s) if holder.trap.sought else is_due):
             frames = users_frames(sys._current_frames()[holder.ident])
             if preemption.detail[1] or not frames:
                 holder.trap.clear()
