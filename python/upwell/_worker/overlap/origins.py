@@ -21,7 +21,10 @@ class Origin(enum.Enum):
 _STANDARD = os.path.dirname(threading.__file__) + os.sep
 _OURS = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
 _FUTURES = "concurrent/futures/_base.py", "concurrent/futures/thread.py"
-_WAITING = tuple(_STANDARD + name for name in ("threading.py", "queue.py", "contextlib.py", "asyncio/", *_FUTURES))
+_LOG_LISTENER = "logging/handlers.py"
+_WAITING = tuple(
+    _STANDARD + name for name in ("threading.py", "queue.py", "contextlib.py", "asyncio/", _LOG_LISTENER, *_FUTURES)
+)
 _STAND_INS = tuple(
     _OURS + "_worker/" + name
     for name in (
