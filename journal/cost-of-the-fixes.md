@@ -24,7 +24,11 @@ Images, which are now the default checkpoint, are larger and so rarer than pickl
 
 Costs that this job does not show:
 
-- On links of 100 Mbit/s a death stalled a simulator for 10 s in declared code, and for 15 s or more in ordinary code, where it was 5 to 6 s. That was on a busy machine.
+- On links of 100 Mbit/s a death stalled a simulator for 11.7 and 15 s or more in declared code, and for 11.7 and 14.5 s in ordinary code, where it was 5 to 6 s. The machine's load was 40 to 140,
+  and all twelve runs, with and without the cap and the death, ended right. Images keep to a fifth of a link, so a node sends one about every 8 s, and its twenty simulators would take minutes to have one each.
+  At the death in another run, 77 of 85 actors had none. So the dead node's were replayed from their constructors, on three cores that were already full. The link has no more to give: under the cap
+  the learner makes only 49 to 56% of its updates. It would take images that share their pages between actors.
+- A call that changes [a file which a native library has locked](bugs/K12-library-keeps-a-locked-file.md) waits for an image.
 - An actor's image takes about 8 MB on each of three disks.
 - [A change to a file](bugs/F1-changes-made-again.md) waits for two saves, and so does [a commit in SQLite](bugs/F10-sqlite-in-a-replay.md).
 - [An actor with a GPU](bugs/G14-gpu-actor-goes-on-from-other-weights.md) is saved with every reply.

@@ -16,7 +16,7 @@ and waits for them if it must.
 **Tests.** `library_keeps_a_locked_file.py`, `threaded_actor_keeps_a_locked_file.py` and `library_shares_a_locked_file.py`. By hand, DuckDB, h5py, netCDF and RocksDB were exact through
 four deaths with a call in flight, and a new process found the same rows in DuckDB's file.
 
-**Cost.** A call that changes such a file waits for an image, which took about 0.1 s on a busy machine. A file of up to 64 MB is read whole for each. A process that holds a lock, even to read,
+**Cost.** A call that changes such a file waits for an image, so an insert into DuckDB took 0.19 s on a busy machine. A file of up to 64 MB is read whole for each. A process that holds a lock, even to read,
 stands still until its image has been written, since the writer shares the lock.
 
 ## Still open
@@ -25,3 +25,5 @@ What an *unanswered* call had written stays, and is written again, if the lock i
 since, and the file does not say who wrote what, so to put it back could lose another's rows. The same goes, with a warning, for a file of over 64 MB, which would have to be read for every reply,
 and for a constructor that had not ended. An actor with threads and either kind of file has no image, and can still die in its replay. So can one that opens the file in a method and dies
 within seconds, or that opens and closes it in each call. Only a record of every native write would cure these.
+
+A frozen process keeps its lock, so its successor waits, with a warning, until it wakes or ends.
