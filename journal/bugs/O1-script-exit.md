@@ -4,7 +4,7 @@ Its files were not flushed, and its threads and `atexit` handlers never ran, sin
 returned.
 
 The interpreter is now really finalised, and C's exit handlers are run. The step is then finished from Rust
-(`crates/python/src/script.rs`), with the status and the last of the output. Until then the script is an actor's call, and is
+(`crates/python/src/script/mod.rs`), with the status and the last of the output. Until then the script is an actor's call, and is
 recovered as before. Its `sys.excepthook` is called, and `shutdown()` makes `is_initialized()` false.
 
 Running the script in a child process was considered. It would have lost the session, and with it replays and savepoints. A first

@@ -12,3 +12,4 @@ Tests: `node_takes_strangers_key.py`, `node_follows_strangers_symlink.py` and `c
 `tests/bugs/security`, and those in `crates/link/src/private.rs`.
 
 Cost: a colleague's key file must be copied before use, and a folder inside a colleague's `/tmp/project` is refused.
+To a replay by a user who is not root, root's folders look like another user's. So it refuses to unpack a `runtime_env` below one that root has made in `/tmp`.
