@@ -683,6 +683,21 @@ def test_a_conversation_that_was_closed_is_not_sent_again(testbed):
     assert len(orders) == len(set(orders)) == 5
 
 
+def test_a_replay_enters_a_folder_that_it_has_removed_since(testbed, folder):
+    def work():
+        before = os.getcwd()
+        os.chdir(folder / "job")
+        order = pathlib.Path("order").read_text()
+        os.chdir(before)
+        shutil.rmtree(folder / "job")
+        return order
+
+    (folder / "job").mkdir()
+    (folder / "job" / "order").write_text("first")
+    assert once(testbed, work) == "first"
+    assert not (folder / "job").exists()
+
+
 def test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many(testbed, folder):
     @upwell.remote
     def is_next_on_tape(count):

@@ -56,6 +56,25 @@ class _Done(NamedTuple):
 
 def install() -> None:
     questions.replace_all(_CHANGES, _changing)
+    questions.replace_all({"os": "chdir"}, _entering)
+
+
+def _entering(real: Any, name: str) -> Any:
+    """The step may have removed or moved the folder since. It is put back until the replay comes to that."""
+
+    def chdir(path: Any) -> None:
+        if not (asker := outside.asker()) or not (folder := outside.path_of(path)):
+            return real(path)  # type: ignore[no-any-return]
+        if not (request := Request(questions.site_for(asker[0], name, folder, (), {}))).is_logged:
+            return request.carry_out(lambda: real(path))  # type: ignore[no-any-return]
+        request.outcome()
+        with unrecorded():
+            if not disks.is_guarded and (absent := disks.absent(os.path.realpath(folder))):
+                os.makedirs(absent[-1], exist_ok=True)
+                disks.note_put_back(absent)
+        real(path)
+
+    return chdir
 
 
 def _changing(real: Any, name: str) -> Any:

@@ -1,0 +1,11 @@
+# F32: a replay could not enter a folder that had been removed since
+
+**How it showed.** An actor ran each trial in a folder of its own, by `os.chdir`, and cleared away the last. It died in its replay.
+
+**Cause.** `os.chdir` was not recorded, and raised `FileNotFoundError`.
+
+**Fix.** It is a request. A replay that finds the folder gone puts an empty one back, and takes that away when it comes to the removal, as in [F19](F19-removed-file-came-back.md).
+
+**Test.** `test_a_replay_enters_a_folder_that_it_has_removed_since`.
+
+**Cost.** The empty folder stays if it was another that removed it.
