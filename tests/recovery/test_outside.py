@@ -5,12 +5,14 @@ import concurrent.futures
 import contextlib
 import fcntl
 import http.server
+import importlib.util
 import itertools
 import json
 import multiprocessing
 import os
 import pathlib
 import random
+import runpy
 import shutil
 import socket
 import socketserver
@@ -696,6 +698,16 @@ def test_a_replay_enters_a_folder_that_it_has_removed_since(testbed, folder):
     (folder / "job" / "order").write_text("first")
     assert once(testbed, work) == "first"
     assert not (folder / "job").exists()
+
+
+def test_a_replay_runs_the_code_that_a_file_had_then(testbed, folder):
+    def load(scale):
+        (path := folder / "reward.py").write_text(f"SCALE = {scale}")
+        spec = importlib.util.spec_from_file_location("reward", path)
+        spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+        return module.SCALE, runpy.run_path(str(path))["SCALE"]
+
+    assert once(testbed, lambda: [load(1), load(20)]) == [(1, 1), (20, 20)]
 
 
 def test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many(testbed, folder):

@@ -24,6 +24,7 @@ from upwell._worker.inputs import (
     queues,
     responses,
     sockets,
+    sources,
     unlogged,
 )
 
@@ -33,6 +34,7 @@ def install() -> None:
     outside = files, native_files, databases, commands, pools, responses, http_clients, sockets, unlogged
     for source in clocks, entropy, gauges, branches, completions, queues, *outside, locations:
         source.install()
+    sources.install()
     numpy_clock.install()
     hashes.install()
 

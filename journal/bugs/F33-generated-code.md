@@ -1,0 +1,11 @@
+# F33: a replay ran the last version of a file of code in place of each earlier one
+
+**How it showed.** A task wrote 24 reward functions to one file in turn, loaded each, and reported its score. After two deaths there were 49 reports.
+
+**Cause.** `importlib` and `runpy` read source without `open`, so that was not recorded.
+
+**Fix.** A file that the user's code loads by `exec_module`, `reload` or `run_path` is recorded, and a replay compiles what it held (`_worker/inputs/sources.py`). An `import` statement is left alone.
+
+**Test.** `test_a_replay_runs_the_code_that_a_file_had_then`.
+
+**Cost.** Such a file is read twice.
