@@ -31,6 +31,6 @@ Equal bytes may then be another's, and to leave them out would lose a line. Clos
 started it, or that may have been talked to in a way that is not recorded, is started again. And code that keeps ending its own process is at last made to forget
 its tape, changes included ([A2](A2-kills-redraw-inputs.md)). Keeping them would hand it back the very file that kills it.
 
-**Still open: a retry acts on a log that is not saved.** If a worker dies while it waits for the save ahead of a change, its retry on the same node finds that
-entry, and makes the change without waiting. If the node was cut off and is then lost, the change is made again (`tests/bugs/files/run_ahead_retry_moves_unsaved.py`).
-It happens without running ahead too. What is left to try is to begin a retry only once the log that it is given is saved.
+**A retry acted on a log that was not saved.** If a worker died while it waited for the save ahead of a change, its retry on the same node found that
+entry, and made the change without waiting. If the node was cut off and was then lost, the change was made again (`tests/bugs/files/run_ahead_retry_moves_unsaved.py`).
+Now a re-run waits once for the log that it was given, as it first touches the outside world.

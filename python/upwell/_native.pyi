@@ -437,6 +437,10 @@ class Recorder:
         """Sends the step's inputs so far to the log, and `waits` until they would outlive its machine."""
 
     @staticmethod
+    def confirm_past() -> None:
+        """Waits until what earlier attempts recorded would outlive this machine."""
+
+    @staticmethod
     def is_durable() -> bool:
         """Whether the log outlives this machine."""
 

@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """In a program that runs ahead, an actor is about to move a file and to add to a map, while its node can save nothing.
 Its worker is killed, and the retry makes the change with nothing saved. The node loses its disk, and the call is made
 again: the move raises FileNotFoundError, and the map counts two. Right: each is done once."""

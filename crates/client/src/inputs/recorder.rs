@@ -257,6 +257,25 @@ impl Recorder<'_> {
         author.confirm(host, Some(Confirmation::mirrored(Made { id, step: None, number, needs_save: true })))
     }
 
+    /// Waits until what earlier attempts recorded is saved, since this one may go on to change the world by that.
+    pub fn confirm_past(self, host: &impl Host) -> Result<(), Error> {
+        let author = &self.0.author;
+        if !author.saves || self.with_inputs(|inputs, _| inputs.tape.may_be_unsaved) != Some(true) {
+            return Ok(());
+        }
+        let mut state = author.exchange.open()?;
+        let reader = state.session.work().reader(author.contexts.get());
+        if OwnTape::is_mounted() || reader.is_some_and(|(step, _)| !step.finished) {
+            let (id, number) = (state.session.next_id(), state.speak().send(None, false, Op::Flush, Vec::new()));
+            drop(state);
+            author.confirm(host, Some(Confirmation::mirrored(Made { id, step: None, number, needs_save: true })))?;
+        } else {
+            drop(state);
+        }
+        self.with_inputs(|inputs, _| inputs.tape.may_be_unsaved = false);
+        Ok(())
+    }
+
     /// Whether the log outlives this machine.
     pub fn is_durable(self) -> bool {
         self.0.author.saves

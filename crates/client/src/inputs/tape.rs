@@ -59,6 +59,8 @@ pub struct Tape {
     shown: [Option<(i64, Instant)>; 2],
     paces: Map<Key, Pace>,
     pub has_gap: bool,
+    /// Its past comes from its node's log, whose end may have reached no other machine yet.
+    pub may_be_unsaved: bool,
 }
 
 /// Where a tape stood at a savepoint.
@@ -95,6 +97,7 @@ impl Tape {
 
     pub fn add_past(&mut self, bytes: &[u8]) {
         self.past.extend(bytes);
+        self.may_be_unsaved |= !bytes.is_empty();
     }
 
     /// Call once all of the past has come. It does nothing a second time.

@@ -163,6 +163,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn confirm_past(py: Python) -> PyResult<()> {
+        recorder().map_or(Ok(()), |it| it.confirm_past(&Interpreter::new(py))).or_raise()
+    }
+
+    #[staticmethod]
     fn is_durable() -> bool {
         recorder().is_some_and(|it| it.is_durable())
     }

@@ -221,6 +221,7 @@ def touch(read_bytes: int = 0) -> None:
     """`read_bytes` are those that the kernel has counted, and that a replay will be given."""
     global _bytes_read
     _bytes_read += read_bytes
+    Recorder.confirm_past()
     Recorder.decide(_TOUCHED, True)  # So that the call's end is looked at.
 
 
