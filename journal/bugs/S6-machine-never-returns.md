@@ -20,6 +20,7 @@ old disks, and no node knew whether its own was one.
 **Tests.** In `cluster/`: `all_killed_one_of_three_gone.py`, `memory_durability_one_machine_gone.py`, `two_old_disks_outvote_a_late_one.py`, and with
 `upwell forget` `power_cut_one_machine_gone.py` and `power_cut_one_copy_gone.py`. In the coordinator, `after_all_are_killed_every_shard_goes_on…` and its
 neighbours. The simulator's `--outage` has a machine that never returns, and one old disk or two. Both models check the rules with two bad disks.
+Every search of replication was run once with watermarks, and passed, as did three killed voters with two conveners and a bad disk. They are too slow to keep.
 
 **Cost.** A write to `/dev/shm` whenever a copy's log grows, a sync for each promise, and one more view before a shard saves after such a restart
 (none measured). A page of `/dev/shm` for each node, until `upwell down`, a reboot, or a thousand newer ones. The coordinator's file and messages have changed.

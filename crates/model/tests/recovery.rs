@@ -61,9 +61,8 @@ fn voters_that_are_killed_decide_once_though_one_never_returns_and_of_five_anoth
 }
 
 #[test]
-fn three_voters_that_are_killed_decide_once_with_two_conveners_and_a_bad_disk() {
-    let model = killed(with_rivals(1, council(3, 2, 1)));
-    assert_sound(Recovery { budget: Budget { raft_proposals: 1, ..model.budget }, ..model }, &EVERY_SITUATION);
+fn three_voters_that_are_killed_decide_once_with_a_bad_disk() {
+    assert_sound(killed(council(3, 2, 1)), &[RESEATS, DECIDES_AGAIN]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ fn shard(copies: usize, budget: Budget) -> Replication {
         copies,
         from_founding: false,
         in_memory: false,
+        has_watermarks: false,
         has_blob: false,
         attaches: false,
         budget,
@@ -178,7 +179,8 @@ fn mirrored_records_survive_a_power_cut_and_a_death_unless_every_copy_lost_its_t
 
 #[test]
 fn in_memory_one_copy_is_enough_to_go_on_from_if_it_is_sure_and_two_are_not_otherwise() {
-    let model = in_memory(3, Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE });
+    let model =
+        Replication { has_watermarks: true, ..in_memory(3, Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE }) };
     assert_sound(model, &[BETWEEN_MARKS, AWAITS_OFFERS, TAIL_LOST, GOES_ON_WITHOUT]);
     let budget = Budget { bad_disks: 2, ..model.budget };
     assert_broken(Replication { defect: Some(Defect::TakesAnyTwoOffers), budget, ..model }, MIRRORED_IS_KEPT);

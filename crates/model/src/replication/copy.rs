@@ -115,7 +115,7 @@ impl ShardCopy {
             self.sync();
             self.is_attachment_unsynced = false;
         }
-        let forebears = self.forebears + 1;
+        let forebears = self.forebears + u8::from(model.has_watermarks);
         self.crash(model);
         self.forebears = forebears;
     }

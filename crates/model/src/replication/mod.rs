@@ -55,6 +55,8 @@ pub struct Replication {
     pub from_founding: bool,
     /// `memory` durability, rather than `disk`.
     pub in_memory: bool,
+    /// A node that is killed knows that it has lost nothing. That makes for several times as many states.
+    pub has_watermarks: bool,
     pub has_blob: bool,
     /// The last write names a blob that is still on its way to the copies.
     pub attaches: bool,
