@@ -64,9 +64,9 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 One file for each: how it showed, its cause, its fix and its tests. [What the fixes cost](cost-of-the-fixes.md) is measured apart.
 
 - [A1](bugs/A1-crashes-add-up.md): crashes that were far apart added up, and killed an idle actor or a long call.
-- [A2](bugs/A2-kills-redraw-inputs.md): three kills during one wait threw away a step's inputs, and its calls were applied twice. **Still open, in whole or in part.**
+- [A2](bugs/A2-kills-redraw-inputs.md): three kills during one wait threw away a step's inputs, and its calls were applied twice.
 - [A3](bugs/A3-four-of-five.md): four of five nodes were up with every record, and nothing was done.
-- [A4](bugs/A4-one-kill-counts-twice.md): one kill was counted several times. **Still open, in whole or in part.**
+- [A4](bugs/A4-one-kill-counts-twice.md): one kill was counted several times.
 - [A5](bugs/A5-bad-call-fails-neighbours.md): one bad call failed every open call of a threaded or async actor.
 - [A6](bugs/A6-cancel-during-import.md): a cancel that arrived during an import broke later tasks.
 - [A7](bugs/A7-link-to-the-leader.md): one broken link stopped a driver for as long as it lasted.
@@ -81,7 +81,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C9](bugs/C9-array-changes-under-a-child.md): an array from the store changed under a forked child.
 - [C10](bugs/C10-classes-are-merged.md): different classes got one ID.
 - [C11](bugs/C11-frozen-node.md): a worker that ended while its child process lived froze its node.
-- [C12](bugs/C12-dropped-actor-keeps-its-core.md): an actor whose handles were all dropped kept its core and its name. **Still open, in whole or in part.**
+- [C12](bugs/C12-dropped-actor-keeps-its-core.md): an actor whose handles were all dropped kept its core and its name.
 - [C13](bugs/C13-generator-waits-for-the-dead.md): a generator with backpressure waited for ever for a reader that had ended.
 - [C14](bugs/C14-waits-that-kept-the-core.md): some waits did not lend out the task's core.
 - [C15](bugs/C15-fractions-do-not-fit.md): fractions of a resource were rounded up.
@@ -98,7 +98,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F7](bugs/F7-scratch-file.md): a scratch file killed its actor for good.
 - [F8](bugs/F8-files-in-memory.md): the small files that a task read piled up in the nodes' memory.
 - [F9](bugs/F9-safetensors-import.md): no worker could import safetensors.
-- [F10](bugs/F10-sqlite-in-a-replay.md): a replay ran its SQLite statements again. **Still open, in whole or in part.**
+- [F10](bugs/F10-sqlite-in-a-replay.md): a replay ran its SQLite statements again.
 - [F11](bugs/F11-children-run-again.md): pipelines, asyncio's commands and a pool's work were run again. **Still open, in whole or in part.**
 - [F12](bugs/F12-other-clients.md): requests by httpx, aiohttp and bare sockets were sent again. **Still open, in whole or in part.**
 - [F13](bugs/F13-native-readers.md): a replay's native code read and wrote the present files. **Still open, in whole or in part.**
@@ -106,8 +106,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F15](bugs/F15-file-locks.md): the replay of a `FileLock` went another way.
 - [F16](bugs/F16-rows-drawn-ahead.md): `executemany` drew its rows ahead of running them.
 - [F17](bugs/F17-locks-dropped-by-a-sync.md): syncing a file dropped the process's locks on it.
-- [F18](bugs/F18-upload-read-whole.md): httpx read a body of unknown length whole before it sent it. **Still open, in whole or in part.**
-- [F19](bugs/F19-removed-file-came-back.md): a file that was open in a checkpoint came back after it had been removed or renamed. **Still open, in whole or in part.**
+- [F18](bugs/F18-upload-read-whole.md): httpx read a body of unknown length whole before it sent it.
+- [F19](bugs/F19-removed-file-came-back.md): a file that was open in a checkpoint came back after it had been removed or renamed.
+- [F30](bugs/F30-unread-response.md): a request by aiohttp was sent again if only its status was read.
+- [F32](bugs/F32-folder-that-was-entered.md): a replay could not enter a folder that had been removed since.
+- [F33](bugs/F33-generated-code.md): a replay ran the last version of a file of code in place of each earlier one.
+- [F34](bugs/F34-joined-process.md): a `multiprocessing.Process` that had ended is run again. **Still open, in whole or in part.**
+- [F35](bugs/F35-response-across-calls.md): a response by httpx that is streamed across calls is asked for again. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -122,6 +127,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G12](bugs/G12-working-dir-path.md): a `working_dir` had another path on the next machine. **Still open, in whole or in part.**
 - [G13](bugs/G13-shutdown-hook-is-skipped.md): `__ray_shutdown__` was skipped if the last handle went during a recovery.
 - [G14](bugs/G14-gpu-actor-goes-on-from-other-weights.md): an actor with a GPU went on from other weights than it had acknowledged. **Still open, in whole or in part.**
+- [G20](bugs/G20-joblib-counts-an-old-batch.md): after a failed call, a reused `joblib.Parallel` could raise `AttributeError`.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good.
@@ -133,14 +139,19 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K9](bugs/K9-alarm-swallowed.md): the snapshot code swallowed what a signal handler raised.
 - [K10](bugs/K10-writer-known-by-its-id.md): an actor stopped taking images.
 - [K11](bugs/K11-actors-on-real-libraries.md): ordinary open files and connections kept an actor from having images.
-- [K12](bugs/K12-library-keeps-a-locked-file.md): an actor whose library keeps a locked file dies in its replay. **Still open, in whole or in part.**
-- [K13](bugs/K13-async-actor-on-a-socket.md): an actor whose overlapping calls read a socket dies in its replay. **Still open, in whole or in part.**
+- [K12](bugs/K12-library-keeps-a-locked-file.md): an actor whose library keeps a locked file died in its replay. **Still open, in whole or in part.**
+- [K13](bugs/K13-async-actor-on-a-socket.md): an async actor that read a socket died in its replay. **Still open, in whole or in part.**
 - [K14](bugs/K14-first-write-took-an-image.md): an actor's first write to a file made its reply wait for an image.
+- [K20](bugs/K20-trial-kept-a-lock.md): the trial of an image kept the actor's locks.
+- [K21](bugs/K21-resource-limits.md): a restored actor had lost its resource limits.
+- [K22](bugs/K22-new-pid-taken-for-a-fork.md): numexpr gave wrong sums in a restored actor.
+- [K23](bugs/K23-listener-logs-twice.md): a replay wrote a `QueueListener`'s log again.
+- [K40](bugs/K40-private-node-pickles.md): a private node saved every actor by pickles.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
 - [L4](bugs/L4-kept-child-hid-an-error.md): a child that ran inside its parent blocked a `get` that should have raised.
-- [L5](bugs/L5-skipped-checkpoint.md): a checkpoint was skipped on a short disk, and one death then killed the actor.
+- [L5](bugs/L5-skipped-checkpoint.md): a checkpoint was skipped on a short disk, and one death then killed the actor. **Still open, in whole or in part.**
 - [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good. **Still open, in whole or in part.**
 - [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore. **Still open, in whole or in part.**
 - [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good.
@@ -150,30 +161,36 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O4](bugs/O4-suspended-job.md): a suspended Slurm job erased its own nodes.
 - [O5](bugs/O5-users-files.md): `upwell node --dir D` deleted the user's own files in D.
 - [O6](bugs/O6-dropped-output.md): `submit --wait` dropped output, and exited with 0.
-- [O7](bugs/O7-stop-job.md): `upwell stop JOB` left the job's work running. **Still open, in whole or in part.**
+- [O7](bugs/O7-stop-job.md): `upwell stop JOB` left the job's work running.
 - [O8](bugs/O8-drill-exact.md): the drill said "exact" of what it never compared.
 - [O9](bugs/O9-submitted-tune.md): a submitted Tune run ended when one node died. **Still open, in whole or in part.**
 - [O10](bugs/O10-drain-while-needed.md): a draining node exited just when it was needed.
-- [O11](bugs/O11-script-os-exit.md): a submitted script that ended with `os._exit(0)` was run four times, and failed. **Still open, in whole or in part.**
+- [O11](bugs/O11-script-os-exit.md): a submitted script that ended with `os._exit(0)` was run four times, and failed.
 - [O12](bugs/O12-slurm-restart.md): under Slurm a node that died was never started again.
 - [O13](bugs/O13-down-on-backup.md): `upwell down` on a backup ended the original.
-- [O14](bugs/O14-sized-init.md): `init(num_cpus=2)` passed over the running cluster without a word. **Still open, in whole or in part.**
+- [O14](bugs/O14-sized-init.md): `init(num_cpus=2)` passed over the running cluster without a word.
 - [O15](bugs/O15-stop-ends-service.md): `upwell stop JOB` ended the actors of a detached actor.
-- [O16](bugs/O16-output-of-a-crash.md): a submitted script that crashed lost its last output. **Still open, in whole or in part.**
-- [O17](bugs/O17-script-ends-by-signal.md): a submitted script that sent itself SIGTERM was run again. **Still open, in whole or in part.**
+- [O16](bugs/O16-output-of-a-crash.md): a submitted script that crashed lost its last output.
+- [O17](bugs/O17-script-ends-by-signal.md): a submitted script that sent itself SIGTERM was run again.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
-- [R3](bugs/R3-result-of-another-call.md): a re-run was silently given the result of a different call. **Still open, in whole or in part.**
-- [R4](bugs/R4-seeds-ignored.md): seeds were ignored, and random numbers repeated. **Still open, in whole or in part.**
+- [R3](bugs/R3-result-of-another-call.md): a re-run was silently given the result of a different call.
+- [R4](bugs/R4-seeds-ignored.md): seeds were ignored, and random numbers repeated.
 - [R5](bugs/R5-half-replayed-world.md): a re-run saw a world that was half replayed and half live.
 - [R6](bugs/R6-stand-ins-change-python.md): stand-ins changed correct Python, with no fault.
 - [R7](bugs/R7-lapsed-session.md): a lapsed exclusive session changed a reply that had been read.
-- [R8](bugs/R8-actor-dies-of-its-replay.md): an actor died for good when its replay differed.
+- [R8](bugs/R8-actor-dies-of-its-replay.md): an actor died for good when its replay differed. **Still open, in whole or in part.**
 - [R9](bugs/R9-open-call-or-stream-ended.md): an open call or a generator that differed was ended. **Still open, in whole or in part.**
 - [R10](bugs/R10-retry-given-fatal-input.md): a task's only retry was fed the input that had killed it. **Still open, in whole or in part.**
 - [R11](bugs/R11-arguments-put-off-the-image.md): large arguments put off an actor's first image for ever.
+- [R20](bugs/R20-actor-reports-on-its-process.md): an actor that reported on its own process died at its first recovery.
+- [R21](bugs/R21-call-on-another-thread.md): a replay ran a call on another of its actor's threads.
+- [R22](bugs/R22-threads-own-loop.md): an actor whose thread ran an event loop with timers died of its replay. **Still open, in whole or in part.**
+- [R23](bugs/R23-forked-childs-entropy.md): an actor that talked to a forked child did not come back.
+- [R24](bugs/R24-slow-search-for-a-preemption.md): a loop of plain Python took 200 times as long in a replay.
+- [R40](bugs/R40-other-pythons.md): what was right on Python 3.11 was wrong on others.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
-- [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard. **Still open, in whole or in part.**
+- [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**
 - [S4](bugs/S4-anothers-folder.md): a node took over the folder of another user, or of another cluster.
 - [S5](bugs/S5-long-records.md): a task with 10,000 results of 30 kB stopped its shard for good.
@@ -185,23 +202,24 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S11](bugs/S11-nearly-full-disk.md): one nearly full disk failed tasks, though four others had room.
 - [S12](bugs/S12-long-replies.md): a call with 18,000 small arguments killed every worker that got it.
 - [S13](bugs/S13-dropped-small-values.md): dropping small values freed no room.
-- [S14](bugs/S14-very-many-refs.md): a wait for three million refs, or their release, got node after node declared dead. **Still open, in whole or in part.**
+- [S14](bugs/S14-very-many-refs.md): a wait for three million refs, or their release, got node after node declared dead.
+- [S15](bugs/S15-init-meets-a-restart.md): `init()` failed if its node began another life at that moment.
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.
 - [U3](bugs/U3-monotonic-clocks-disagree.md): after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs. **Still open, in whole or in part.**
 - [U4](bugs/U4-read-reply-lost.md): a reply that had been read became `ObjectLostError`.
-- [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead. **Still open, in whole or in part.**
+- [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead.
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
-- [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out.
+- [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out. **Still open, in whole or in part.**
 - [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image.
 - [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.
-- [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done. **Still open, in whole or in part.**
+- [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done.
 - [X1](bugs/X1-working-directory.md): files in the working directory were run as code.
 - [X2](bugs/X2-strangers-key.md): `upwell node` took a stranger's key, folder and links.
 - [X3](bugs/X3-temporary-names.md): paths with known names in the temporary folder were trusted.
-- [X4](bugs/X4-socket-flood.md): a local user with no key froze a node through its Unix socket. **Still open, in whole or in part.**
+- [X4](bugs/X4-socket-flood.md): a local user with no key froze a node through its Unix socket.
 - [X5](bugs/X5-hello-flood.md): TLS hellos with no key kept a real node from joining.
-- [X6](bugs/X6-probe-flood.md): a stranger made a healthy node fail its liveness probe. **Still open, in whole or in part.**
+- [X6](bugs/X6-probe-flood.md): a stranger made a healthy node fail its liveness probe.
 - [X7](bugs/X7-dashboard-token.md): the dashboard's token was on a command line.
 - [X8](bugs/X8-saved-recording.md): `upwell replay --save` wrote secrets for all to read.
 - [X9](bugs/X9-replay-in-shared-folder.md): `upwell replay` ran another user's files.
