@@ -130,21 +130,21 @@ class Loop(asyncio.SelectorEventLoop):
             connected = {"sock": await sock.connect()} if sock else {}
             return await relay.loop().create_connection(lambda: wire, host, port, **options | connected)
 
-        return await self._connect(protocol_factory(), dial, options.get("ssl"))
+        return await self._connect(protocol_factory, dial, options.get("ssl"))
 
     async def create_unix_connection(self, protocol_factory: Any, path: Any = None, **options: Any) -> Any:
         if options.get("sock") or not self.records("localhost"):
             return await super().create_unix_connection(protocol_factory, path, **options)
         return await self._connect(
-            protocol_factory(),
+            protocol_factory,
             lambda wire: relay.loop().create_unix_connection(lambda: wire, path, **options),
             options.get("ssl"),
         )
 
-    async def _connect(self, protocol: Any, dial: Any, context: Any) -> tuple[Transport, Any]:
-        transport = Transport(self, protocol, dial, context)
+    async def _connect(self, factory: Any, dial: Any, context: Any) -> tuple[Transport, Any]:
+        transport = Transport(self, factory, dial, context)
         await transport.open()
-        return transport, protocol
+        return transport, transport.get_protocol()
 
     async def start_tls(self, transport: Any, protocol: Any, sslcontext: Any, **options: Any) -> Any:
         if not isinstance(transport, Transport):

@@ -6,11 +6,11 @@ at the death is, on a new connection, and goes on if that is given the same answ
 
 from __future__ import annotations
 
-import _thread
 import asyncio
 import collections
 import contextvars
 import functools
+import io
 import pickle
 import types
 from asyncio import constants, transports
@@ -24,7 +24,6 @@ if TYPE_CHECKING:
 
 _MAX_RECORD_BYTES = 64 << 20
 """What is received is left out once the record since the last checkpoint is this long."""
-_HANG_UP_S = 1.0
 _MAX_QUIET_ROUNDS = 64
 
 Event = tuple[int, str, Any]
@@ -91,10 +90,8 @@ class Connections:
         """An image holds no socket. One that is idle is opened again for its next request."""
         for transport in list(self.open.values()):
             if transport.is_idle and (wire := transport.wire):
-                transport.wire, gate = None, _thread.allocate_lock()
-                gate.acquire()
-                wire.send("hang_up", gate.release)
-                gate.acquire(timeout=_HANG_UP_S)
+                transport.wire = None
+                wire.ask("hang_up")
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
@@ -116,18 +113,20 @@ class Transport(_FlowControl):  # type: ignore[misc]
     _loop: Loop
     _protocol_paused: bool
 
-    def __init__(self, loop: Loop, protocol: Any, dial: Dial, tls: Any) -> None:
+    def __init__(self, loop: Loop, factory: Any, dial: Dial, tls: Any) -> None:
         super().__init__(loop=loop)
         self.number = loop.strand.made = loop.strand.made + 1
         self.wire: Wire | None = None
         self.is_idle = False
         """It is between two HTTP requests."""
-        self._protocol, self._dial, self._tls, self._context = protocol, dial, tls, contextvars.copy_context()
+        self._protocol: Any = None
+        self._factory, self._dial, self._tls, self._context = factory, dial, tls, contextvars.copy_context()
         self._held: list[tuple[Any, ...]] = []
         """What a new wire must do to come to where the conversation is."""
         self._unread: collections.deque[tuple[str, Any]] = collections.deque()
         self._opening: asyncio.Future[None] | None = None
-        self._undrained_bytes = 0
+        self._unsent_bytes = 0
+        """At most. The wire is asked when it matters."""
         self._is_made = self._is_closing = self._is_paused = self._has_eof = self._has_sent_eof = False
         self._is_unanswered = self._is_unsaved = self._has_written = False
         self._is_change = True
@@ -202,8 +201,7 @@ class Transport(_FlowControl):  # type: ignore[misc]
         if self._opening and not self._opening.done():
             self.wire.send("describe")
         self.wire.send("pass_on")
-        if self._protocol_paused:
-            self.wire.send("drain")
+        self._await_room()
         if self._is_closing:
             self.wire.send("close")
 
@@ -213,6 +211,10 @@ class Transport(_FlowControl):  # type: ignore[misc]
     def _on_connected(self, details: dict[str, Any]) -> None:
         self._extra = details
         if self._opening and not self._opening.done():
+            try:
+                self._protocol = self._protocol if self._is_made else self._factory()
+            except Exception as error:
+                return self._opening.set_exception(error)
             self._opening.set_result(None)
             if not self._is_made:
                 self._is_made = True
@@ -244,9 +246,9 @@ class Transport(_FlowControl):  # type: ignore[misc]
                     if not self._protocol.eof_received() or self._tls:
                         self.close()
                 elif isinstance(self._protocol, asyncio.BufferedProtocol):
-                    asyncio.protocols._feed_data_to_buffered_proto(self._protocol, data)  # type: ignore[attr-defined]
+                    self._fill_buffer(memoryview(data))
                 else:
-                    self._protocol.data_received(data)
+                    self._protocol.data_received(bytes(data))
         except Exception as error:
             if not isinstance(error, OSError):
                 self._loop.call_exception_handler({"message": "Fatal error on transport", "exception": error})
@@ -254,20 +256,38 @@ class Transport(_FlowControl):  # type: ignore[misc]
         if self.wire and self.is_reading():
             self.wire.send("read_on")
 
+    def _fill_buffer(self, data: memoryview) -> None:
+        """Just one, since the protocol may pause when that is full."""
+        if not (count := io.BytesIO(data[: len(buffer := self._protocol.get_buffer(-1))]).readinto(buffer)):
+            raise RuntimeError("get_buffer() returned an empty buffer")
+        if data[count:]:
+            self._unread.appendleft(("data", data[count:]))
+        self._protocol.buffer_updated(count)
+
     def _on_drained(self, _: None) -> None:
-        self._undrained_bytes = 0
-        self._maybe_resume_protocol()
+        if self._protocol_paused and self.get_write_buffer_size() <= self._low_water:
+            self._protocol_paused = False
+            self._protocol.resume_writing()
+        else:
+            self._await_room()
+
+    def _await_room(self) -> None:
+        if self.wire and self._protocol_paused:
+            self.wire.send("drain", self._low_water)
 
     def _on_lost(self, error: Exception | None) -> None:
         self._loop.mailbox.connections.forget(self)
         self._end_conversation()
-        if self._unread and not self._is_closing and not error:
-            self._unread.append(("lost", None))
+        # One that has paused its reading learns of a reset only when it reads on, or writes.
+        is_put_off = (self._is_paused if error else self._unread) and not self._protocol_paused
+        if is_put_off and not self._is_closing and self._opening and self._opening.done():
+            self._unsent_bytes = 0
+            self._unread.append(("lost", error))
         else:
             self._end(error)
 
     def _end(self, error: Exception | None) -> None:
-        self._is_closing, self._undrained_bytes = True, 0
+        self._is_closing, self._unsent_bytes = True, 0
         self._unread.clear()
         if self._opening and not self._opening.done():
             self._opening.set_exception(error or ConnectionResetError("the connection was closed"))
@@ -281,24 +301,29 @@ class Transport(_FlowControl):  # type: ignore[misc]
             raise RuntimeError("Cannot call write() after write_eof()")
         if not data or self._is_closing:
             return
+        self._unsent_bytes += len(data)
+        if self._unread and (last := self._unread[-1])[0] == "lost":
+            return self._abort(last[1]) if last[1] or self._unsent_bytes > self._high_water else None
         if not self._is_replaying():
             self._is_unsaved = self._is_change
             if self._is_change and not self._has_written:
                 outside.save_news()
         self._is_unanswered = self._has_written = True
         self._send("write", data)
-        self._undrained_bytes += len(data)
         self._maybe_pause_protocol()
 
     def _maybe_pause_protocol(self) -> None:
-        if not self._protocol_paused and self._undrained_bytes > self._high_water:
-            if self.wire:
-                self.wire.send("drain")
+        may_be_full = not self._protocol_paused and self._unsent_bytes > self._high_water
+        if may_be_full and self.get_write_buffer_size() > self._high_water:
             self._protocol_paused = True
+            self._await_room()
             self._protocol.pause_writing()
 
     def get_write_buffer_size(self) -> int:
-        return self._undrained_bytes if self._protocol_paused else 0
+        if self._unsent_bytes:
+            measured = self.wire.ask("measure") if self.wire else None
+            self._unsent_bytes = int(self._loop._as_before(self._unsent_bytes if measured is None else measured))
+        return self._unsent_bytes
 
     def can_write_eof(self) -> bool:
         return not self._tls

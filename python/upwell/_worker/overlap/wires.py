@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import _thread
 import asyncio
 import collections
 import contextlib
@@ -19,20 +20,22 @@ Dial = Callable[[asyncio.Protocol], Awaitable[Any]]
 
 _PATIENCE_S = 30.0
 """For an answer that an earlier connection was given."""
+_HOP_S = 1.0
+"""For the relay to answer."""
 _END_OF_HEAD = b"\r\n\r\n"
 _LENGTH = re.compile(rb"HTTP/1\.\d (?!1|204|304).*?\r\ncontent-length: *(\d+)", re.IGNORECASE | re.DOTALL)
 _DETAILS = "peername", "sockname", "peercert", "cipher", "compression"
 
 
 class Wire(asyncio.Protocol):
-    """Its commands are the coroutines below, which are carried out in order."""
+    """Its commands are the methods below. They are carried out in order, and at once unless one has to wait."""
 
     transport: Any = None
     _may_stay_open = False
 
     def __init__(self, dial: Dial, report: Callable[[Wire, str, Any], None]) -> None:
         self._report = functools.partial(report, self)
-        self._commands: collections.deque[Callable[[], Awaitable[None]]] = collections.deque()
+        self._commands: collections.deque[tuple[str, tuple[Any, ...]]] = collections.deque()
         self._task: asyncio.Task[None] | None = None
         self._dial = dial
         self._inbox = bytearray()
@@ -40,7 +43,7 @@ class Wire(asyncio.Protocol):
         """What it receives is not reported yet."""
         self._is_read = True
         """The actor has taken what was last reported."""
-        self._awaits_response = self._is_full = self._has_eof = self._is_over = False
+        self._awaits_response = self._awaits_room = self._has_eof = self._is_over = False
         self._loss: tuple[Exception | None] | None = None
         self._change: asyncio.Future[None] | None = None
 
@@ -49,19 +52,41 @@ class Wire(asyncio.Protocol):
         with unrecorded():
             relay.loop().call_soon_threadsafe(self._take, command, args, context=contextvars.Context())
 
-    def _take(self, command: str, args: tuple[Any, ...]) -> None:
-        if command in ("abort", "hang_up", "read_on"):  # These wait for no other.
-            return getattr(self, command)(*args)  # type: ignore[no-any-return]
-        self._commands.append(functools.partial(getattr(self, command), *args))
-        self._task = self._task or asyncio.Task(self._serve())
+    def ask(self, command: str) -> Any:
+        """For the actor's loop, which waits for the answer."""
+        answers, gate = [None], _thread.allocate_lock()
 
-    async def _serve(self) -> None:
+        def answer(value: Any = None) -> None:
+            answers.append(value)
+            gate.release()
+
+        gate.acquire()
+        self.send(command, answer)
+        gate.acquire(timeout=_HOP_S)
+        return answers[-1]
+
+    def _take(self, command: str, args: tuple[Any, ...]) -> None:
+        if command in ("abort", "hang_up", "read_on", "measure"):  # These wait for no other.
+            getattr(self, command)(*args)
+        elif not self._is_over:
+            self._commands.append((command, args))
+            self._serve()
+
+    def _serve(self) -> None:
         try:
-            while self._commands and not self._is_over:
-                await self._commands.popleft()()
+            while self._commands and not self._task and not self._is_over:
+                command, args = self._commands.popleft()
+                if waiting := getattr(self, command)(*args):
+                    self._task = asyncio.Task(waiting)
+                    self._task.add_done_callback(self._serve_on)
         except Exception as error:
             self.abort(error)
+
+    def _serve_on(self, task: asyncio.Task[None]) -> None:
         self._task = None
+        if not task.cancelled() and (error := task.exception()):
+            self.abort(error)
+        self._serve()
 
     async def connect(self) -> None:
         await self._dial(self)
@@ -71,25 +96,35 @@ class Wire(asyncio.Protocol):
         self.transport.resume_reading()
         self.transport = await relay.loop().start_tls(self.transport, self, context, **options)
 
-    async def describe(self) -> None:
+    def describe(self) -> None:
         details = {name: self.transport.get_extra_info(name) for name in _DETAILS}
         if tls := self.transport.get_extra_info("ssl_object"):
             details["certificate"] = tls.getpeercert(True)
         self._report("connected", details)
 
-    async def write(self, data: bytes) -> None:
+    def write(self, data: bytes) -> None:
         if not self.transport.is_closing():
             self.transport.write(data)
 
-    async def write_eof(self) -> None:
+    def write_eof(self) -> None:
         self.transport.write_eof()
 
-    async def drain(self) -> None:
-        while self._is_full:
-            await self._wait()
-        self._report("drained", None)
+    def measure(self, answer: Callable[[int | None], None]) -> None:
+        """How much has been written that the kernel has not taken. None if it never will."""
+        queued_bytes = sum(len(args[0]) for command, args in self._commands if command == "write")
+        answer(None if self._is_over else queued_bytes + self._buffered_bytes())
 
-    async def await_response(self) -> None:
+    def _buffered_bytes(self) -> int:
+        return self.transport.get_write_buffer_size() if self.transport and not self._loss else 0
+
+    def drain(self, low_bytes: int) -> None:
+        if self._buffered_bytes() > low_bytes:
+            self._awaits_room = True
+            self.transport.set_write_buffer_limits(low_bytes, low_bytes)
+        else:
+            self._report("drained", None)
+
+    def await_response(self) -> None:
         """A short one is reported whole, so that no replay meets half of it."""
         self._awaits_response = True
 
@@ -120,17 +155,17 @@ class Wire(asyncio.Protocol):
     def _refusal() -> Exception:
         return ConnectionResetError("this actor has been recovered, and its new connection was given other answers")
 
-    async def pass_on(self) -> None:
+    def pass_on(self) -> None:
         self._is_holding = False
         self._pass_on()
 
-    async def close(self) -> None:
+    def close(self) -> None:
         self.transport.close()
 
-    def abort(self, error: Exception | None = None) -> None:
+    def abort(self, error: BaseException | None = None) -> None:
         if self.transport:
             self.transport.abort()
-        if self._task and self._task is not asyncio.current_task():
+        if self._task:
             self._task.cancel()
         if not self._is_over:
             self._is_over = True
@@ -195,9 +230,7 @@ class Wire(asyncio.Protocol):
         self.resume_writing()
         self._pass_on()
 
-    def pause_writing(self) -> None:
-        self._is_full = True
-
     def resume_writing(self) -> None:
-        self._is_full = False
-        self._wake()
+        if self._awaits_room:
+            self._awaits_room = False
+            self._report("drained", None)
