@@ -9,12 +9,16 @@ from __future__ import annotations
 import _socket
 import collections
 import contextlib
+import errno
+import functools
+import io
 import os
 import sys
 import threading
 import time
 import weakref
 import zlib
+from collections.abc import Callable
 from types import FrameType
 from typing import Any, NamedTuple
 
@@ -52,9 +56,11 @@ class _Answer(NamedTuple):
 class _Conversation:
     """One that is live."""
 
-    def __init__(self, request: Request) -> None:
+    def __init__(self, log: Callable[[Any], None]) -> None:
         self.thread = threading.get_ident()
-        self._request, self._branch = request, Recorder.branch()
+        self.inner: list[Any] = []
+        """The entries of the connections that its client has made beside it. None is one that cannot be replayed."""
+        self._log, self._branch = log, Recorder.branch()
         self._answers: list[_Answer] = []
         self._sent_bytes = self._checksum = self._size_bytes = 0
         self._heard_at = time.monotonic()
@@ -71,7 +77,7 @@ class _Conversation:
         except BaseException:
             self.give_up(sock)
             raise
-        sent = memoryview(data).cast("B")[:count]
+        sent = bytes_of(data)[:count]
         self._sent_bytes, self._checksum = self._sent_bytes + len(sent), zlib.crc32(sent, self._checksum)
         self._heard_at = time.monotonic()
         if sent[:2] == _HANDSHAKE or self._sent_bytes > responses.MAX_BODY_BYTES:
@@ -96,6 +102,11 @@ class _Conversation:
         before, self._heard_at = self._heard_at, time.monotonic()
         self._answers.append(_Answer(self._sent_bytes, self._checksum, self._heard_at - before, content))
 
+    def keep_inner(self, place: int, entry: Any) -> None:
+        self._size_bytes += sum(_ANSWER_BYTES + len(it.content) for it in entry[0] if isinstance(it.content, bytes))
+        if self._size_bytes <= responses.MAX_BODY_BYTES:
+            self.inner[place] = entry
+
     def address(self, sock: Any, name: str) -> Any:
         return self._addresses.setdefault(name, getattr(_raw, name)(sock))
 
@@ -103,23 +114,23 @@ class _Conversation:
         _raw.shutdown(sock, how)
 
     def close(self, sock: Any) -> None:
-        """One that has only connected may have been waiting for a server to start."""
         del _open[id(sock)]
         branch = Recorder.branch()
-        if (self._sent_bytes or self._answers) and (branch and branch.step) == (self._branch and self._branch.step):
+        if all(self.inner) and (branch and branch.step) == (self._branch and self._branch.step):
             self._note(None)
-            branches.run_as(self._branch, self._request.end, (self._answers, self._addresses))
-            outside.save()
+            branches.run_as(self._branch, self._log, (self._answers, self._addresses, self.inner))
 
 
 class _Replay(_Conversation):
-    def __init__(self, address: Any, answers: list[_Answer], addresses: dict[str, Any]) -> None:
-        self.thread, self._address, self._addresses = threading.get_ident(), address, addresses
+    def __init__(self, address: Any, answers: list[_Answer], addresses: dict[str, Any], inner: list[Any]) -> None:
+        self.thread, self._address, self._addresses, self.inner = threading.get_ident(), address, addresses, inner
         self._left, self._sent = collections.deque(answers), bytearray()
         self._answers = []
         self._sent_bytes = self._checksum = 0
         """Of what has been compared."""
         self._heard_at, self._how = time.monotonic(), -1
+        self._polls = 0
+        """In vain, since it last sent or received."""
 
     def give_up(self, sock: Any) -> None:
         """It has said something else, so it must have been another conversation."""
@@ -141,8 +152,8 @@ class _Replay(_Conversation):
             sock.settimeout(timeout)
 
     def send(self, sock: Any, name: str, data: Any, *args: Any) -> Any:
-        self._sent += (sent := memoryview(data).cast("B"))
-        self._heard_at = time.monotonic()
+        self._sent += (sent := bytes_of(data))
+        self._heard_at, self._polls = time.monotonic(), 0
         if len(self._sent) > self._left[-1].sent_bytes:
             self.give_up(sock)
         return len(sent) if name == "send" else None
@@ -157,9 +168,11 @@ class _Replay(_Conversation):
     def receive(self, sock: Any, size_bytes: int, flags: int) -> bytes:
         answer, waited_s = self._left[0], time.monotonic() - self._heard_at
         is_early = answer.content is None or len(self._sent) < answer.sent_bytes
-        if sock.gettimeout() == 0 and waited_s < (2 * answer.delay_s + _PATIENCE_S if is_early else answer.delay_s):
+        is_patient = self._polls * _TICK_S < 2 * answer.delay_s + _PATIENCE_S
+        if sock.gettimeout() == 0 and (is_patient if is_early else waited_s < answer.delay_s):
+            self._polls += 1
             time.sleep(_TICK_S)
-            raise BlockingIOError
+            raise BlockingIOError(errno.EAGAIN, os.strerror(errno.EAGAIN))
         if is_early or not self._has_said(answer):
             self.give_up(sock)
             return _raw.recv(sock, size_bytes, flags)
@@ -169,7 +182,7 @@ class _Replay(_Conversation):
         assert content is not None
         if content[size_bytes:]:
             self._left.appendleft(answer._replace(delay_s=0, content=content[size_bytes:]))
-        self._heard_at = time.monotonic()
+        self._heard_at, self._polls = time.monotonic(), 0
         self._answers.append(answer._replace(content=content[:size_bytes]))
         return content[:size_bytes]
 
@@ -187,6 +200,13 @@ class _Replay(_Conversation):
                 self.give_up(sock)
 
 
+def bytes_of(buffer: Any) -> memoryview:
+    try:
+        return memoryview(buffer).cast("B")
+    except (TypeError, ValueError):  # A socket takes more, such as an array of dates, or of no rows.
+        return memoryview(b"".join([buffer]))
+
+
 def _comes_again(sock: Any, content: bytes) -> bool:
     while content and (data := _raw.recv(sock, len(content))) and content.startswith(data):
         content = content[len(data) :]
@@ -198,6 +218,8 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     is_plain = sock.type == _socket.SOCK_STREAM and not hasattr(sock, "_sslobj") and id(sock) not in _open
     if not is_plain or (here.strand and here.strand.loop):
         return _raw.connect(sock, address)
+    if outer := _held_by_client(frame, sock):
+        return _connect_inner(_of(outer), sock, address)
     request = Request(replayed(sites.at(frame, "connect", outside.describe(address)), _new_site))
     if request.is_logged:
         _open[id(sock)] = _Replay(address, *request.outcome())
@@ -205,7 +227,7 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     if may_die_too(str(host)):
         return _raw.connect(sock, address)
     outside.save_news()
-    _open[id(sock)] = _Conversation(request)
+    _open[id(sock)] = _Conversation(functools.partial(_log, request))
     try:
         return _raw.connect(sock, address)
     except BlockingIOError:
@@ -214,6 +236,39 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
         del _open[id(sock)]
         request.end(outside.raised(error))
         raise
+
+
+def _log(request: Request, entry: Any) -> None:
+    """One that has only connected may have been waiting for a server to start."""
+    answers = entry[0]
+    if len(answers) > 1 or answers[0].sent_bytes:
+        request.end(entry)
+        outside.save()
+
+
+def _held_by_client(frame: FrameType | None, sock: Any) -> Any:
+    """Another connection of the library's object that is making this one, as FTP has for its commands."""
+    while frame and frame.f_globals.get("__name__") == "socket":
+        frame = frame.f_back
+    if not frame or sites.is_by(frame, sites.Author.USER) or "self" not in frame.f_code.co_varnames:
+        return None
+    for held in list(getattr(frame.f_locals.get("self"), "__dict__", {}).values()):
+        if issubclass(type(held), _raw) and held is not sock:
+            with contextlib.suppress(OSError):
+                if id(held) in _open or isinstance(_raw.getpeername(held), tuple):
+                    return held
+    return None
+
+
+def _connect_inner(outer: _Conversation | None, sock: Any, address: Any) -> None:
+    """The server expects both or neither, so they are logged as one."""
+    if isinstance(outer, _Replay) and outer.inner:
+        _open[id(sock)] = _Replay(address, *outer.inner.pop(0))
+        return
+    if outer and not isinstance(outer, _Replay):
+        outer.inner.append(None)
+        _open[id(sock)] = _Conversation(functools.partial(outer.keep_inner, len(outer.inner) - 1))
+    _raw.connect(sock, address)
 
 
 def may_die_too(host: str) -> bool:
@@ -255,12 +310,10 @@ def follow(cls: Any) -> None:
         return it.receive(self, size_bytes, flags) if it else _raw.recv(self, size_bytes, flags)
 
     def recv_into(self: Any, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
-        if id(self) not in _open:
+        if id(self) not in _open or not 0 <= nbytes <= (size_bytes := len(bytes_of(buffer))):
             return _raw.recv_into(self, buffer, nbytes, flags)
-        with memoryview(buffer) as whole, whole.cast("B") as view:
-            data = recv(self, nbytes or len(view), flags)
-            view[: len(data)] = data
-        return len(data)
+        io.BytesIO().readinto(buffer)  # It raises, before anything is taken, if that cannot be written to.
+        return io.BytesIO(recv(self, nbytes or size_bytes, flags)).readinto(buffer)
 
     def addressing(name: str) -> Any:
         return lambda self: it.address(self, name) if (it := _of(self)) else getattr(_raw, name)(self)
@@ -284,6 +337,8 @@ def follow(cls: Any) -> None:
         return close
 
     def listen(self: Any, *args: Any) -> None:
+        if _open and (outer := _held_by_client(sys._getframe(1), self)):
+            _of(outer, is_followed=False)  # No server would call back in a replay.
         _listeners.add(self)
         _raw.listen(self, *args)
 

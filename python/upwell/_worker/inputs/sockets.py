@@ -74,7 +74,7 @@ def _check_sockets(socket: Any) -> None:
 
         def receiving_into(self: Any, buffer: Any, *args: Any, **keywords: Any) -> Any:
             count = recv_into(self, buffer, *args, **keywords)
-            note(memoryview(buffer).cast("B")[:count])
+            note(conversations.bytes_of(buffer)[:count])
             return count
 
         sites.replace(cls, "recv", receiving)
