@@ -1,4 +1,4 @@
-# Bug F1: open.
+# Bug F1: fixed.
 """A task appends 20 lines by `os.write`. Its machine freezes half way, and the task is finished elsewhere. The machine
 thaws, and the first attempt appends again. Right: the file has each line once."""
 

@@ -12,6 +12,7 @@ import hashlib
 import io
 import os
 import stat
+import time
 import weakref
 from os import close, fstat, ftruncate, lseek, pread, pwrite, read, write
 from os import open as open_for_real
@@ -31,6 +32,8 @@ _MAX_EXPOSED_BYTES = 32 << 20
 """...or once native code is given its number, if it is no larger than this. That code may want little of it."""
 _MAX_KEPT_BYTES = 256 << 20
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
+_HOT_GAP_S = 0.5
+"""After a longer one a bare append waits for its save, since its machine may have been frozen and given up."""
 _OTHER_USES = 5
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _DESCRIPTORS = "/proc/self/fd"
@@ -96,6 +99,7 @@ class Handle:
         """What the log says was written to it is not there, and is written again."""
         self.is_trace = False
         """A bare descriptor that appends, as hot loops have. It waits for no save and no sync until it is closed."""
+        self._written_at = time.monotonic()
         self._opening = b""
         """How its first write began."""
         self._is_alone = self._may_have_tail = False
@@ -340,16 +344,21 @@ class Handle:
         else:
             assert request is not None
             self._go_live(may_create=True)
-            if self.is_trace and (self._total_bytes or fstat(self.descriptor).st_size):
+            if self.is_trace and not request.was_begun and self._is_hot():
                 count = request.carry_out(lambda: self._trace(data), self._written)
                 outside.save(waits=False)
             else:
                 is_done = request.was_begun and self._was_appended(data, request.intent)
                 request.begin(fstat(self.descriptor).st_size)
                 count = request.carry_out(lambda: len(data) if is_done else self._write_now(data), self._written)
-            self._logged_bytes = self._total_bytes + count
+            self._logged_bytes, self._written_at = self._total_bytes + count, time.monotonic()
         self._total_bytes += count
         return count
+
+    def _is_hot(self) -> bool:
+        """The first write to an empty file is not, so that the log shows whose that is."""
+        is_recent = self._may_have_tail or time.monotonic() - self._written_at < _HOT_GAP_S
+        return is_recent and bool(self._total_bytes or fstat(self.descriptor).st_size)
 
     def _trace(self, data: Any) -> int:
         """The file itself shows the appends that were not saved, if nobody else had written to it.
