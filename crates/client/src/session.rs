@@ -134,12 +134,14 @@ impl Session {
         };
         let digest = recipe.digest(digest, needs);
         let site = (self.author.role == Role::Worker).then(|| recipe.site(|| host.stack(), subject)).flatten();
+        let making = self.lease.begin_making();
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, program| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };
             spec.needs.extend(elsewhere.as_ref().map(Ref::id));
             Op::Submit { spec: Arc::new(spec), digest, site }
         })?;
         let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
+        drop(making);
         self.author.settle(host, made)?;
         match elsewhere.filter(|_| made.needs_save && self.author.contexts.get().open_batches == 0) {
             Some(args) => {
@@ -177,9 +179,11 @@ impl Session {
         let inline_limit_bytes = if purpose == Purpose::Backlog { 0 } else { INLINE_LIMIT_BYTES };
         let value = self.author.stage_within(inline_limit_bytes, host, payload, || digest, &mut blobs)?;
         let (is_code, is_large) = (purpose == Purpose::Code, value.blob().is_some());
+        let making = self.lease.begin_making();
         let made =
             self.author.make(host, purpose, blobs, |id, _| Op::Put { id, value, digest, kind: purpose.into() })?;
         let object = self.own(&made, made.id.result(0));
+        drop(making);
         // It may be refused, and must then not be remembered as stored.
         if is_code && is_large && self.author.saves {
             self.author.confirm(host, Some(Confirmation::acceptance(made)))?;

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fmt, mem, sync::Arc};
 
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use crate::threads::fork::Birthplace;
 
 /// Only the latest are remembered. A history that has more is soon cut by a checkpoint.
 const MAX_CARRIERS: usize = 256;
+const MAKING_PATIENCE: Duration = Duration::from_millis(20);
 
 /// Nothing else is locked or dropped while its lock is held, so a ref may be dropped anywhere.
 pub struct Lease {
@@ -21,6 +22,7 @@ pub struct Lease {
     /// The actor that this process is, and how many refs to that it has, held or not.
     own_actor: OnceLock<ObjectId>,
     own_refs: AtomicUsize,
+    makings: AtomicUsize,
     alarm: Arc<Alarm>,
     birthplace: Birthplace,
 }
@@ -57,10 +59,24 @@ pub struct Ref {
     is_own_actor: bool,
 }
 
+/// Lasts from before an object is made until it has its ref, so that it is not taken for one that has been dropped.
+pub struct Making<'a>(&'a Lease);
+
+impl Drop for Making<'_> {
+    fn drop(&mut self) {
+        self.0.makings.fetch_sub(1, SeqCst);
+    }
+}
+
 impl Lease {
     pub fn new(alarm: Arc<Alarm>, birthplace: Birthplace) -> Arc<Self> {
-        let (holds, own_actor, own_refs) = Default::default();
-        Arc::new(Lease { holds, own_actor, own_refs, alarm, birthplace })
+        let (holds, own_actor, own_refs, makings) = Default::default();
+        Arc::new(Lease { holds, own_actor, own_refs, makings, alarm, birthplace })
+    }
+
+    pub fn begin_making(&self) -> Making<'_> {
+        self.makings.fetch_add(1, SeqCst);
+        Making(self)
     }
 
     pub fn become_actor(&self, actor: ObjectId) {
@@ -165,6 +181,10 @@ impl Lease {
     pub fn take_abandoned(&self) -> Vec<ObjectId> {
         let Holds { counts, abandoned, .. } = &mut *self.holds.lock();
         if abandoned.deadline().is_none() {
+            return Vec::new();
+        }
+        if self.makings.load(SeqCst) > 0 {
+            self.alarm.ring_within(MAKING_PATIENCE);
             return Vec::new();
         }
         let due = abandoned.take_due(Instant::now(), |id| counts.get(id).is_some_and(|count| count.refs > 0));
