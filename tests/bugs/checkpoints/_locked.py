@@ -45,3 +45,10 @@ def is_locked(path):
         except BlockingIOError:
             return True
     return False
+
+
+def add_row(path):
+    """As another process would, as soon as it has the lock."""
+    with open(path, "a") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        file.write("y")

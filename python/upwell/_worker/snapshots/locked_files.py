@@ -3,12 +3,16 @@
 Nothing records what it does to them, so an actor has an image with each reply that follows a change. A restored process
 takes the locks again. An exclusive lock has kept all others out, so that file and its journal are state of the process
 like any other: they travel in the image, and what an unanswered call had written to them is undone.
+
+A lock dies with its holder, so such a file has a *claim*, in an extended attribute: which actor may be writing to it,
+or else how that left it. What another process has written since is not undone.
 """
 
 from __future__ import annotations
 
 import contextlib
 import fcntl
+import hashlib
 import io
 import mmap
 import os
@@ -22,7 +26,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, NamedTuple
 
 from upwell._native import birth_ns
-from upwell._process import process, thread
+from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import disks, handles, maps, native_reads, outside
 
@@ -34,11 +38,15 @@ MAX_CARRIED_BYTES = 64 << 20
 _SQLITE = b"SQLite format 3\0"
 _JOURNALS = ".wal", "-wal", "-shm", "-journal"
 _LOCK = re.compile(rb"^lock:\s+\d+: (FLOCK|POSIX|OFDLCK)\s+\w+\s+(READ|WRITE) \S+ \S+ (\d+) (\d+|EOF)$", re.MULTILINE)
+_CLAIM = "user.upwell.claim"
 _LOCK_TICK_S = 0.02
 _QUIET_TICKS = 250
 _CLOCK_OF_FILES = 5
 """CLOCK_REALTIME_COARSE."""
 _BEGINNINGS = site_of("locked files")
+
+_once_locked: set[str] = set()
+"""A library may unlock a file and keep it open."""
 
 
 class _Lock(NamedTuple):
@@ -99,6 +107,11 @@ class _File(NamedTuple):
             return _stamp(os.fstat(self.descriptor)) != _stamp(self.status)
         return True
 
+    def is_still_locked(self) -> bool:
+        with contextlib.suppress(OSError):
+            return os.path.samestat(os.fstat(self.descriptor), self.status) and _locks_of(self.descriptor) == self.locks
+        return False
+
 
 class _Beginning(NamedTuple):
     """Of a file that a constructor has locked."""
@@ -109,7 +122,7 @@ class _Beginning(NamedTuple):
 
 
 def _stamp(status: os.stat_result) -> tuple[int, ...]:
-    return status.st_ino, status.st_size, status.st_ctime_ns
+    return status.st_ino, status.st_size, status.st_mtime_ns
 
 
 def is_database(descriptor: int) -> bool:
@@ -147,7 +160,7 @@ def _with_journals(paths: list[str]) -> set[str]:
 
 def _find() -> list[_File]:
     files = _unrecorded_files()
-    locked = [it for it in files if it.locks]
+    locked = [it for it in files if it.locks or (it.is_updated and it.path in _once_locked)]
     exclusive = [it.path for it in locked if it.is_updated and any(lock[1:] == (True, 0, 0) for lock in it.locks)]
     if any(exclusive.count(path) > 1 for path in exclusive):  # Two openings could not share it as duplicates do.
         return []
@@ -155,7 +168,7 @@ def _find() -> list[_File]:
     return [
         it._replace(is_owned=it.is_written and it.path in owned)
         for it in files
-        if it.locks or (it.is_written and os.path.dirname(it.path) in folders)
+        if it in locked or (it.is_written and os.path.dirname(it.path) in folders)
     ]
 
 
@@ -179,11 +192,43 @@ class LockedFiles:
         self._contents: dict[str, mmap.mmap] = {}
         self._journals: set[str] = set()
         """Those that there were not, and that an unanswered call may therefore have begun."""
+        self.claimed: dict[str, _File] = {}
+        """Those that a recovery would put back, and that it still has locked."""
         self._descriptors = 0
         self._awaits_image = False
 
     def has_changed(self) -> bool:
         return any(it.is_watched and it.has_changed() for it in self.files)
+
+    def begin_call(self) -> None:
+        with unrecorded():
+            for path in self.claimed:
+                _claim(path)
+
+    def end_call(self, *, is_at_rest: bool) -> None:
+        """An actor with threads is never at rest, since one of its own may write at any time."""
+        with unrecorded():
+            released = self.released()
+            for path in list(self.claimed) if is_at_rest else released:
+                if _claim_on(path) == _own_claim():  # Another actor may have it by now.
+                    _claim(path, _state_of(path))
+            for path in released:
+                self.claimed.pop(path, None)
+
+    def released(self) -> list[str]:
+        with unrecorded(), native_reads.unseen():
+            if not (doubtful := [it.path for it in list(self.claimed.values()) if not it.is_still_locked()]):
+                return []
+            reopened = {it.path: it for it in _claimable(_find()) if it.path in doubtful}
+            self.claimed |= reopened
+        return [path for path in doubtful if path not in reopened]
+
+    def _add_claims(self, files: list[_File]) -> None:
+        for file in _claimable(files):
+            if file.path not in self.claimed:
+                _claim(file.path)
+            self.claimed[file.path] = file
+            _once_locked.add(file.path)
 
     def has_others(self, *, is_thorough: bool = False) -> bool:
         """Whether those that are being written are not the last image's."""
@@ -210,7 +255,8 @@ class LockedFiles:
             if file.is_written:
                 os.fdatasync(file.descriptor)
         self._contents = {it.path: _read(it) for it in self.files if it.is_carried}
-        locked = [it.path for it in self.files if it.is_carried and it.is_updated and it.locks]
+        self._add_claims(self.files)
+        locked = [it.path for it in _claimable(self.files)]
         self._journals = {path for path in _with_journals(locked) if not os.path.lexists(path)}
         return [it.descriptor for it in self.files if it.is_reopened]
 
@@ -229,6 +275,8 @@ class LockedFiles:
         # Not until now, since to close any descriptor of a file gives up the locks on it.
         for file in () if _is_debugging() else self.files:
             _lock(file.path, file.descriptor, file.locks)
+        for file in () if _is_debugging() else _claimable(self.files):
+            _reclaim(file.path)
         for file in self.files:
             if file.is_carried:
                 with _opened_for_update(file) as descriptor:
@@ -241,6 +289,9 @@ class LockedFiles:
         if not _is_debugging():
             _remove(self._journals)
         self.files = [it._replace(status=os.fstat(it.descriptor)) for it in self.files]
+        self.claimed = {} if _is_debugging() else {it.path: it for it in _claimable(self.files)}
+        if thread.run is None and process.actor and process.actor.background is None:
+            self.end_call(is_at_rest=True)
 
     @contextlib.contextmanager
     def constructing(self, actor: HostedActor) -> Iterator[None]:
@@ -253,13 +304,52 @@ class LockedFiles:
         yield
         if past or (actor.background and not actor.settings.keeps_no_history and not actor.uses_pickles()):
             self._awaits_image = bool(past) or _record_beginnings(began_ns)
+            with unrecorded(), native_reads.unseen():
+                self._add_claims(_find() if self._awaits_image else [])
+
+
+def _claimable(files: list[_File]) -> list[_File]:
+    return [it for it in files if it.is_carried and it.is_updated and it.locks]
+
+
+def _state_of(path: str) -> bytes:
+    """With its journals. A restore makes those, empty, before it has the lock."""
+    stamps = []
+    for part in sorted(_with_journals([path])):
+        with contextlib.suppress(OSError):
+            stamps += [_stamp(status)[1:]] if (status := os.stat(part)).st_size else []
+    return hashlib.sha256(repr(stamps).encode()).digest()
+
+
+def _own_claim(state: bytes = b"") -> bytes:
+    assert process.actor is not None
+    return process.actor.id + state
+
+
+def _claim_on(path: str) -> bytes | None:
+    with contextlib.suppress(OSError):
+        return os.getxattr(path, _CLAIM)
+    return None
+
+
+def _claim(path: str, state: bytes = b"") -> None:
+    if not _is_debugging():
+        with contextlib.suppress(OSError):  # Not every file system has attributes.
+            os.setxattr(path, _CLAIM, _own_claim(state))
+
+
+def _reclaim(path: str) -> None:
+    """Before it is put back. The library's memory would not match another's writes, so the actor cannot go on."""
+    if _claim_on(path) not in (None, _own_claim(), _own_claim(_state_of(path))):
+        attached().session.exit(f"its recovery would undo what another process has written to {path}")
+    _claim(path)
 
 
 def _record_beginnings(began_ns: int) -> bool:
     """Returns whether there were any."""
     with unrecorded(), native_reads.unseen():
         files = [it for it in _find() if it.is_carried]
-        locked = [it for it in files if it.is_updated and it.locks]
+        locked = _claimable(files)
         older = _with_journals([it.path for it in locked if (birth_ns(it.descriptor) or 0) < began_ns])
         found = {it.path: _read(it)[: it.status.st_size] for it in files if it.path in older}
     beginnings = {}
@@ -275,6 +365,7 @@ def _begin_again(path: str, beginning: _Beginning) -> None:
         return
     with io.FileIO(path, "r+") as file:
         _lock(path, file.fileno(), beginning.locks)
+        _reclaim(path)
         for part, saved in contents.items():
             with (
                 contextlib.nullcontext(file)

@@ -1,0 +1,34 @@
+# Bug K50: fixed.
+"""An idle actor dies, and another process takes its file's lock and adds a row. So it does after an actor with threads
+has closed its file. Their restores undid those rows. They should stay."""
+
+from harness import *
+from _tools import *
+from _locked import Table, add_row
+
+
+@ray.remote(max_concurrency=2)
+class Threaded(Table):
+    def close(self):
+        self.library.close(self.file)
+
+
+def main():
+    start(4)
+    paths = [Path(DIR, name) for name in ("idle", "closed")]
+    idle = ray.remote(Table).remote(paths[0])
+    get(idle.insert.remote())
+    lose("Table")
+    add_row(paths[0])
+    answer(idle.insert.remote(0))
+
+    threaded = Threaded.remote(paths[1])
+    get(threaded.insert.remote())
+    get(threaded.close.remote())
+    add_row(paths[1])
+    ray.kill(threaded, no_restart=False)
+    answer(threaded.__ray_ready__.remote())
+    return differs([path.read_text() for path in paths], ["xy", "xy"])
+
+
+run(main)
