@@ -9,7 +9,7 @@ and waits for them if it must.
 
 - A plain actor has an image with each reply that follows a change to one of them, so no answered call is run again.
 - An exclusive lock has kept all others out, so that file and its journal travel in the image. A restore puts them back, which undoes what an unanswered call had written.
-  The lock died with its holder, so what they held is first copied to the temporary folder, with a warning. See also [K50](K50-restore-undoes-anothers-writes.md).
+  The lock died with its holder, so what they held is first copied to the temporary folder, with a warning. See also [K54](K54-restore-undoes-anothers-writes.md).
 - An actor with threads or coroutines has no image with a reply. Its files go back to its last image, and the calls since are replayed. It takes one at the first chance after it has
   locked or closed such a file. Before that, its replay begins without the files that its constructor had made, and with the others as the constructor left them.
 

@@ -1,4 +1,4 @@
-# Bug K50: fixed.
+# Bug K54: fixed.
 """One actor's library unlocks its file and keeps it open. Another's closes it, in a call that goes on for long. A row
 is added to each from outside, and the actors die. Their restores undid those. They should come back, and leave them."""
 
@@ -25,6 +25,7 @@ class Long(Lender):
 
 
 def main():
+    os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "3600"  # So that none is taken merely because it is time.
     start()
     paths = [Path(DIR, name) for name in ("brief", "long")]
     brief, long = lenders = [ray.remote(Lender).remote(paths[0]), ray.remote(Long).remote(paths[1])]

@@ -1,4 +1,4 @@
-# Bug K50: open.
+# Bug K54: open.
 """An actor dies in a call that has written, and another process takes its file's lock and adds a row. Nothing tells
 that row from the call's, so the restore undoes both. It should stay."""
 

@@ -1,4 +1,4 @@
-# Bug K50: fixed.
+# Bug K54: fixed.
 """An idle actor dies, and another process takes its file's lock and adds a row. So it does after an actor with threads
 has closed its file. Their restores undid those rows. They should stay."""
 

@@ -1,4 +1,4 @@
-# K50: a restore undid what another process had written
+# K54: a restore undid what another process had written
 
 **How it showed.** An actor kept a DuckDB file. It died, or closed the file, and another process added a row. [The restore](K12-library-keeps-a-locked-file.md) put the file back, and the row was only in the copy that it sets aside.
 So it was, however long ago, if a library had unlocked its file and kept it open, since no image could follow that.
