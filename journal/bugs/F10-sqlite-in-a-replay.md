@@ -18,7 +18,7 @@ A connection that is made with a `factory` of its own is not recorded, and count
 
 **Temporary tables.** One that was filled from the file's own tables was filled again from what those held by then, in silence (`tests/bugs/files/temporary_table_is_filled_from_later_rows.py`).
 A statement that copies to one is now logged with the rows that it added, or else the whole table, and a replay puts those back (`temporary_tables.py`). That stops at a million rows for a
-connection, and does not cover a database that is attached in memory.
+connection, and does not cover a database that is attached in memory. The values were first logged by SQLite's `quote`, so a replay failed on an infinity, and cut a text at a NUL.
 
 **What no engine can give.** A death in the act of committing leaves no sign of who made a change. An update whose outcome is the same a second time, or a statement that commits by
 itself, may then be made twice. A transaction that a third party has overtaken is taken to be committed, and the user is told.

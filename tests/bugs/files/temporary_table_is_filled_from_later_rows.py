@@ -20,6 +20,8 @@ def drain(path):
     database.executescript(
         "create temp table keyed (n integer primary key, m); insert into keyed select 7, n from jobs"
     )
+    database.execute("update jobs set n = ?", ["a\0b"])
+    database.execute("insert into taken select n from jobs union all select -9e999 from jobs")
     database.execute("drop table jobs")
     pause()
     return database.execute("select * from taken union all select n || m from keyed").fetchall()
@@ -29,7 +31,7 @@ def main():
     start()
     rows = drain.remote(folder("queue") / "jobs.db")
     pause.kill_node()
-    return differs("rows", outcome(rows), [(1,), ("it's",), ("7it's",)])
+    return differs("rows", outcome(rows), [(1,), ("it's",), ("a\0b",), (-np.inf,), ("7it's",)])
 
 
 run(main)

@@ -12,6 +12,9 @@ from typing import Any, NamedTuple
 OWN = "/* upwell */"
 """Begins each of the engine's own statements, which the user's trace leaves out."""
 _FIRST_ROW = -(1 << 63)
+_LITERAL = """case typeof({0}) when 'text' then 'cast(x''' || hex({0}) || ''' as text)'
+    when 'real' then replace(quote({0}), 'Inf', '9e999') else quote({0}) end"""
+"""`quote` alone ends a text at a NUL, and gives an infinity as a word that SQL does not know."""
 
 
 class Rows(NamedTuple):
@@ -69,7 +72,7 @@ def _bytes(name: Any) -> bytes:
 
 
 def _read(connection: Any, rows: Rows, limit: int) -> list[bytes]:
-    values = " || ',' || ".join(f"quote({column})" for column in rows.columns.split("\0"))
+    values = " || ',' || ".join(map(_LITERAL.format, rows.columns.split("\0")))
     query = f"select cast({values} as blob) from temp.{rows.table} where {rows.condition} limit {limit}"
     return [row for (row,) in _query(connection, query)]
 
