@@ -138,6 +138,40 @@ ENDINGS = {
             upwell.get(square.remote(2))
     """,
     "SIGTERM from a child": "os.system('echo once; kill $PPID')\ntime.sleep(600)",
+    "signal that native code handles": """
+        import faulthandler
+        faulthandler.register(signal.SIGUSR1)
+        os.kill(os.getpid(), signal.SIGUSR1)
+        print("alive")
+    """,
+    "signal that native code passes to the earlier handler": """
+        libc, heard = ctypes.CDLL(None), []
+        libc.signal.restype = ctypes.c_void_p
+
+        @ctypes.CFUNCTYPE(None, ctypes.c_int)
+        def handle(number):
+            heard.append(number)
+            if earlier:
+                ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_char_p)(earlier)(number, bytes(128))
+
+        earlier = libc.signal(signal.SIGTERM, handle)
+        libc["raise"](signal.SIGTERM)
+        print(heard)
+    """,
+    "signals that are blocked": """
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM, signal.SIGUSR1])
+        os.kill(os.getpid(), signal.SIGTERM)
+        os.system("kill -USR1 $PPID")
+        print(signal.sigwait([signal.SIGTERM]), signal.sigwait([signal.SIGUSR1]))
+    """,
+    "close in a class": """
+        class Pipe:
+            close = os.close
+
+        reading, writing = os.pipe()
+        Pipe().close(writing)
+        print(os.read(reading, 1))
+    """,
     "_exit pickled": "from os import _exit\nprint(upwell.get(upwell.remote(lambda: callable(_exit)).remote()))",
     "slow finaliser": """
         class Slow:

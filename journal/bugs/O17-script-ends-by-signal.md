@@ -17,4 +17,14 @@ recovered. `os.close` passes over the engine's descriptors too.
 
 Tests: `tests/bugs/commands/submit_reruns_script_that_alarm_ends.py`, and four more cases of the same test.
 
-Cost: the script's other threads go on for some 20 ms. The thread that spools its output wakes that often.
+Cost: the script's other threads go on for some 20 ms, and until its result is saved. That is as if the signal had come a little later, which
+no program can rule out. The thread that spools its output wakes that often.
+
+Those fixes ended scripts that `python` lets live:
+
+- One that sent itself a signal which native code handles, as after `faulthandler.register`, or which it had blocked. The kernel is now asked for the action, and not Python.
+- One whose library handles a signal and then calls the handler that it has replaced. The trap now does nothing unless it is the signal's own handler.
+- One that blocked a signal, to take it by `sigwait`. The kernel gave it to one of the engine's threads. Those now block the usual signals.
+- One with `os.close` as an attribute of a class, since the stand-in was bound to the instance.
+
+Tests: four more cases of the same test.

@@ -809,6 +809,10 @@ class Spooler:
         """The script has taken away its handler, and with it the trap."""
 
     @staticmethod
+    def has_default_action(signal: int) -> bool:
+        """By the kernel, which also knows of the handlers of native code."""
+
+    @staticmethod
     def lift_traps() -> None:
         """Lets `_exit` end the process."""
 

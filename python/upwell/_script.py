@@ -96,7 +96,7 @@ class Script:
         """A script that passes on a signal from outside has not chosen to end. Its machine may be going down."""
         if number not in _REQUESTS_TO_END:
             return
-        if signal.getsignal(number) != signal.SIG_DFL:
+        if not Spooler.has_default_action(number) or number in signal.pthread_sigmask(signal.SIG_BLOCK, []):
             self._own_signals.add(number)
         elif number in self._own_signals or number not in self._handled_signals:
             self.end(_SIGNALLED + number, is_orderly=False)
@@ -192,16 +192,16 @@ class _EngineDescriptors:
     """Those that the script did not open, which its `os.close` and `os.closerange` pass over."""
 
     def __init__(self) -> None:
+        from upwell._worker.inputs import sites
+
         self._scripts = {0, 1, 2}
         self.after_snapshot(is_restored=False)
         real_close, real_close_range = os.close, os.closerange
 
-        @functools.wraps(real_close)
         def close(fd: int) -> None:
             if not self._is_kept(fd) or _is_called_by_engine():
                 real_close(fd)
 
-        @functools.wraps(real_close_range)
         def close_range(low: int, high: int, /) -> None:
             for kept in sorted(self._engines):
                 if low <= kept < high and self._is_kept(kept):
@@ -209,8 +209,8 @@ class _EngineDescriptors:
                     low = kept + 1
             real_close_range(low, high)
 
-        for module in os, posix:
-            vars(module).update(close=close, closerange=close_range)
+        for name, replacement in ("close", close), ("closerange", close_range):
+            setattr(posix, name, sites.replace(os, name, replacement))
 
     def _is_kept(self, descriptor: int) -> bool:
         """The engine may have closed it since, and the number may now be the script's."""

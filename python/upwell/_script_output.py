@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import os
 import pickle
+import signal
 import sys
 import tempfile
 import threading
@@ -32,6 +33,8 @@ _REPEAT_EVERY = 20
 """One event in so many repeats what came before it, since events are lost when a driver changes its node."""
 _LINE_LIMIT_BYTES = 64 << 10
 _NO_DRIVER = "0" * 24
+_SCRIPTS_SIGNALS = signal.SIGHUP, signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGTERM
+"""The threads that start here block these, or they would be given one that the script has blocked to take later."""
 _PUNCH_HOLE = 0x3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 
 
@@ -167,11 +170,15 @@ class Output:
         self._start()
 
     def _start(self) -> None:
-        self._spooler = Spooler([(stream.pipe, stream.file) for stream in self._streams])
-        self._prepare_ending()
-        self._source, self._is_over = f"{self._name} pid={os.getpid()}", threading.Event()
-        self._thread = threading.Thread(target=self._relay, name="upwell-relay", daemon=True)
-        self._thread.start()
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SCRIPTS_SIGNALS)
+        try:
+            self._spooler = Spooler([(stream.pipe, stream.file) for stream in self._streams])
+            self._prepare_ending()
+            self._source, self._is_over = f"{self._name} pid={os.getpid()}", threading.Event()
+            self._thread = threading.Thread(target=self._relay, name="upwell-relay", daemon=True)
+            self._thread.start()
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
     def _stop_relaying(self) -> None:
         self._is_over.set()

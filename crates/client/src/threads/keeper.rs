@@ -47,7 +47,22 @@ struct Keeper {
 
 pub fn spawn(exchange: Arc<Exchange>, roaming: Option<Roaming>) -> io::Result<JoinHandle<()>> {
     let keeper = Keeper { exchange, roaming, silence: None, attention: Attention::default() };
-    thread::Builder::new().name("upwell-keeper".into()).spawn(|| keeper.run())
+    thread::Builder::new().name("upwell-keeper".into()).spawn(|| {
+        block_programs_signals();
+        keeper.run()
+    })
+}
+
+/// Or this thread would be given one that the program has blocked to take later, and that would end the process.
+fn block_programs_signals() {
+    // SAFETY: all zeros is an empty set, and only that is written to.
+    unsafe {
+        let mut set: libc::sigset_t = std::mem::zeroed();
+        for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGTERM] {
+            libc::sigaddset(&mut set, signal);
+        }
+        libc::pthread_sigmask(libc::SIG_BLOCK, &set, std::ptr::null_mut());
+    }
 }
 
 impl Keeper {

@@ -129,6 +129,11 @@ impl Spooler {
     }
 
     #[staticmethod]
+    fn has_default_action(signal: libc::c_int) -> bool {
+        traps::has_default_action(signal)
+    }
+
+    #[staticmethod]
     fn lift_traps() {
         traps::lift();
     }

@@ -54,15 +54,31 @@ pub fn note_finished() {
 
 /// Only if it has its default action. Python is not told, so the script sees no handler.
 pub fn trap_signal(signal: c_int) {
-    // SAFETY: all zeros is a valid action, and the handler has the signature that `SA_SIGINFO` calls for.
-    unsafe {
-        let mut action: libc::sigaction = mem::zeroed();
-        if libc::sigaction(signal, ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_DFL {
-            action.sa_sigaction = handle_signal as *const () as libc::sighandler_t;
-            action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART;
+    if handler_of(signal) == Some(libc::SIG_DFL) {
+        // SAFETY: all zeros is a valid action, and the handler has the signature that `SA_SIGINFO` calls for.
+        unsafe {
+            let mut action: libc::sigaction = mem::zeroed();
+            (action.sa_sigaction, action.sa_flags) = (trap(), libc::SA_SIGINFO | libc::SA_RESTART);
             libc::sigaction(signal, &action, ptr::null_mut());
         }
     }
+}
+
+/// Python does not know of the handlers that native code has set.
+pub fn has_default_action(signal: c_int) -> bool {
+    handler_of(signal).is_some_and(|handler| handler == libc::SIG_DFL || handler == trap())
+}
+
+fn handler_of(signal: c_int) -> Option<libc::sighandler_t> {
+    // SAFETY: all zeros is a valid action, and only that is written to.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        (libc::sigaction(signal, ptr::null(), &mut action) == 0).then_some(action.sa_sigaction)
+    }
+}
+
+fn trap() -> libc::sighandler_t {
+    handle_signal as *const () as libc::sighandler_t
 }
 
 pub fn is_own_kind(signal: c_int) -> bool {
@@ -101,7 +117,12 @@ pub fn exit_now(status: c_int) -> ! {
     }
 }
 
+#[inline(never)] // So that it has one address.
 extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut libc::c_void) {
+    // A library that handles a signal may then call the handler that it has replaced, as Tokio does.
+    if !has_default_action(signal) {
+        return;
+    }
     // SAFETY: the kernel gives valid details, which name a sender unless they are of the kernel's own signal or a
     // timer's. Only system calls are made.
     unsafe {
