@@ -134,4 +134,5 @@ def test_a_stuck_actor_on_another_node_is_found_by_its_title_its_stack_and_its_p
     on_cluster.command("profile", "stuck", "--seconds", 1, "--output", tmp_path / "graph.svg")
     graph = (tmp_path / "graph.svg").read_text()
     assert graph.startswith("<?xml") and "deadlock (test_following.py:" in graph
+    assert (tmp_path / "graph.svg").stat().st_mode & 0o777 == 0o600
     upwell.kill(stuck)

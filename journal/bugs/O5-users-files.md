@@ -12,4 +12,7 @@ Tests: `tests/bugs/commands/node_dir_deletes_users_files.py` and `tests/bugs/sec
 
 The spare copies of libraries had the same fault, with `libraries` in `UPWELL_HOME`: `only_spares_are_removed_to_make_room` in `crates/snapshot`.
 `upwell profile` checked its output's path and then opened it, so another user could put a link there in between. It now goes by what it has opened, as
-`replay --save` does, and so only its owner can read the file. That race was found by reading, and has no test.
+`replay --save` does, and so only its owner can read the file. `tests/test_following.py` requires that.
+
+A link that was there only between the two checks was still followed, to a file of the user's own. `private::write` now follows only a link that it has seen to be
+the user's: `nothing_is_written_through_a_link_that_comes_and_goes` in `crates/link`.

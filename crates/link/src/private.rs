@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{self, Path, PathBuf};
 
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, OFlags, access};
 
 const ROOT: u32 = 0;
 const WRITABLE_BY_ALL: u32 = 0o002;
@@ -56,7 +56,11 @@ pub fn open_file(path: &Path) -> io::Result<File> {
 /// For this user's eyes only.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     check(path)?;
-    let file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    // Another user's link may be there only between the checks.
+    let is_own_link = fs::symlink_metadata(path).is_ok_and(|it| it.is_symlink() && check_owner(path, &it).is_ok());
+    let flags = if is_own_link { 0 } else { OFlags::NOFOLLOW.bits().cast_signed() };
+    let file =
+        OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).custom_flags(flags).open(path)?;
     let mut file = checked(path, file)?;
     if file.metadata()?.is_file() {
         file.set_permissions(Permissions::from_mode(0o600))?;
@@ -125,6 +129,22 @@ mod tests {
             assert!(open_folder(&planted.join("node")).is_err() && write(&planted.join("file"), b"").is_err());
             assert_eq!(fs::read_dir(planted).unwrap().count(), 0);
         }
+    }
+
+    #[test]
+    fn nothing_is_written_through_a_link_that_comes_and_goes() {
+        let Some(shared) = open_to_all() else { return };
+        fs::set_permissions(&shared, Permissions::from_mode(0o775)).unwrap();
+        let [thesis, link, output] = ["thesis", "link", "output"].map(|name| shared.path().join(name));
+        fs::write(&thesis, "three years").unwrap();
+        symlink(&thesis, &link).and_then(|()| lchown(&link, Some(NOBODY), None)).unwrap();
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| (0..10_000).for_each(|_| _ = write(&output, b"")));
+            while !writer.is_finished() {
+                fs::rename(&link, &output).and_then(|()| fs::rename(&output, &link)).unwrap();
+            }
+        });
+        assert_eq!(fs::read_to_string(thesis).unwrap(), "three years");
     }
 
     #[test]
