@@ -10,4 +10,7 @@ folder is often shared between machines, slow, or small.
 Tests: `tune_uses_strangers_folder.py`, `stranger_blocks_working_dir.py` and `strangers_crash_note_fails_tasks.py` in
 `tests/bugs/security`. The last is about the notes of changes to files, which the log has replaced.
 
+One who made `/dev/shm/upwell-UID` turned a node's watermarks off ([S6](S6-machine-never-returns.md)). Those must not outlast a boot, so the folder stays there. It then has
+a random ending, and is found again by its owner: `stranger_turns_watermarks_off.py`.
+
 Cost: none measured.

@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use upwell_link::{Fingerprint, private};
 use upwell_protocol::NodeId;
+
+use crate::os;
 
 /// Nobody removes the file of a node that was killed for good. So there are at most this many, besides those in use.
 const FILES_KEPT: usize = 1_000;
@@ -19,7 +21,7 @@ pub struct WatermarkFile {
 impl WatermarkFile {
     /// Also returns what the last life left.
     pub fn open(cluster: Fingerprint, node: NodeId) -> io::Result<(Self, Vec<u8>)> {
-        let folder = folder();
+        let folder = folder()?;
         private::open_folder(&folder)?;
         let (path, mut left) = (folder.join(format!("{cluster}-{node}")), Vec::new());
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
@@ -47,13 +49,27 @@ impl Drop for WatermarkFile {
 
 /// For a cluster that has been stopped.
 pub fn remove_watermarks(cluster: Fingerprint) {
-    let files = private::check(&folder()).and_then(|()| fs::read_dir(folder())).into_iter().flatten().flatten();
+    let files =
+        folder().and_then(|it| private::check(&it).and_then(|()| fs::read_dir(it))).into_iter().flatten().flatten();
     let is_ours = |file: &fs::DirEntry| file.file_name().to_string_lossy().starts_with(&format!("{cluster}-"));
     files.filter(is_ours).for_each(|file| remove_unless_in_use(&file.path()));
 }
 
-fn folder() -> PathBuf {
-    format!("/dev/shm/upwell-{}", rustix::process::geteuid().as_raw()).into()
+/// Any user can take a name there. The folder then gets one that cannot be foreseen, and is known by its owner.
+fn folder() -> io::Result<PathBuf> {
+    let (shared, user) = (Path::new("/dev/shm"), rustix::process::geteuid().as_raw());
+    let usual = format!("upwell-{user}");
+    let is_own = |entry: &fs::DirEntry| {
+        entry.file_name().to_string_lossy().split('.').next() == Some(&usual)
+            && entry.metadata().is_ok_and(|found| found.is_dir() && found.uid() == user)
+    };
+    Ok(match fs::read_dir(shared)?.flatten().filter(is_own).map(|entry| entry.path()).min() {
+        Some(own) => own,
+        None if shared.join(&usual).symlink_metadata().is_ok_and(|found| found.uid() != user) => {
+            shared.join(format!("{usual}.{:x}", os::random()?))
+        }
+        None => shared.join(usual),
+    })
 }
 
 fn remove_unless_in_use(path: &Path) {
