@@ -12,5 +12,8 @@ function begin with a jump (`crates/python/src/script/traps.rs`). Test: `submit_
 The node learns the status too, but the session and the last of the output have ended with the process by then. A filter that traps the system
 call would pass to every program that the script starts, and could not be taken off.
 
-Limit: the jump needs x86-64, glibc and a `/proc/self/mem` that can be written, and code that makes the system call itself passes it by. Such
-an end is a crash, as before.
+## Still open
+
+The jump needs x86-64, glibc and a `/proc/self/mem` that can be written, and code that makes the system call itself, as Go's does, passes it by. Such
+an end is a crash, as before: `submit_reruns_script_that_exits_by_system_call.py`. Nothing in the process can see it but a filter. A fix would have the
+node finish the step, from the status and the output's files ([O16](O16-output-of-a-crash.md)). That has not been tried.

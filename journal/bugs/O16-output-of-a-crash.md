@@ -19,4 +19,8 @@ machine, until the script ends (`_script_files.py`). If the job has failed, `wai
 
 Tests: `wait_lacks_output_of_crashed_job.py` and `wait_lacks_output_of_killed_job.py`.
 
-Limit: that is the last 64 MB of each stream, from about the last savepoint on, and it has no copy. `wait` says how much came before.
+## Still open
+
+That is the last 64 MB of each stream, from about the last savepoint on. `wait` says how much came before. It has no copy, so it is lost with its machine:
+`wait_lacks_output_of_crashed_job_on_lost_node.py`. What was printed in the instant before a SIGKILL may not have reached the file. A fix would save
+output in the cluster as it is printed, and keep it for as long as the job's error. That has not been tried.
