@@ -14,5 +14,5 @@ version by MuJoCo in every round. And the replay of a `joblib.Memory` found hits
 
 **Still open.** Any other native code that opens a file in a task, such as h5py's: `tests/bugs/files/native_code_appends_twice.py`. An image before each output, whenever the kernel
 has counted such a read, would still repeat what was written since the last output. And no image holds a file that is open for update.
-A savepoint ahead of every output was tried, and made that program right, for 0.1 to 0.8 s an output on a crowded machine. But the kernel's count cannot tell an append from a picture that is only written again,
-or from a line on standard error, so most of the tasks that paid would gain nothing.
+A savepoint ahead of every output was tried, and made that program right, for 0.1 to 0.8 s an output. But it broke a commoner one. A task wrote a scratch file by C, made a call, and read the file after its disk was lost.
+A replay from the beginning writes that again. The savepoint did not, and the task raised `FileNotFoundError`. The kernel's count says neither which file was written, nor whether it was appended to.

@@ -12,8 +12,8 @@ A task that trained 2 MB of weights trained them twice.
 
 **Cost.** A file that is read is hashed and, if an output follows, copied to the store. See [F1](F1-changes-made-again.md).
 
-**A file of over 256 MB** that changed before a task's replay was read as it was by then (`huge_file_changes_under_a_replay.py`). A task that has read through one and closed it now takes a savepoint
-ahead of its next call or item, unless it holds over half as much in memory (`_worker/inputs/large_files.py`). That took 0.8 s on a crowded machine.
+**A file of over 256 MB** that changed before a task's replay was read as it was by then (`huge_file_changes_under_a_replay.py`, and `open_huge_file_...`). A task that has read 64 MB of such files now takes a savepoint
+ahead of its next call or item, unless it holds most of that in memory (`_worker/inputs/large_files.py`). That took 0.8 s on a crowded machine.
 
-**Still open.** Not so if the file is still open, or is held in memory (`open_huge_file_changes_under_a_replay.py`). The user is told. A savepoint ahead of every output was tried, and is right, but a task that streams
-a data set makes one for each batch. Nothing says beforehand which files will change, so the other cure is to copy every data set that any task reads to three machines.
+**Still open.** What it has read since, or holds in memory, is still read again (`part_of_a_huge_file_changes_under_a_replay.py`). The user is told. A savepoint ahead of every output would be right, but at 0.1 s each
+a task that streams 10 GB in batches of 1 MB would take 17 minutes more. And a savepoint has [a harm of its own](F13-native-readers.md), which should not reach every task that looks into a large file.

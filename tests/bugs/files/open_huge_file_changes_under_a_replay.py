@@ -1,4 +1,4 @@
-# Bug F5: open.
+# Bug F5: fixed.
 """A task reads a file of 300 MB and reports what it found, with the file still open. That is changed, and the task's
 node dies. The replay reads the new file. Right: the task returns what it reported."""
 

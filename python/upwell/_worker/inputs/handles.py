@@ -30,7 +30,6 @@ _SHARE_READ = 16
 """...and a larger one once one part in this many has been read..."""
 _MAX_EXPOSED_BYTES = 32 << 20
 """...or once native code is given its number, if it is no larger than this. That code may want little of it."""
-_MAX_KEPT_BYTES = 256 << 20
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
 _HOT_GAP_S = 0.5
 """After a longer one a bare append waits for its save, since its machine may have been frozen and given up."""
@@ -194,6 +193,7 @@ class Handle:
                 entry = len(data)
             elif is_first_step and self._is_too_large:
                 entry = Summary.of(data)
+                large_files.note_read(len(data))
             else:
                 entry = outside.keep(data)
             record(self._reads, (position, entry))
@@ -508,8 +508,6 @@ class Handle:
         if is_news and is_unsaved and Recorder.is_recording():
             record(self._token, is_mapped)
             outside.save(self._name, is_done=self._is_author and not is_mapped)
-        if self._is_too_large and not self._is_exposed and self._read_bytes >= self._size_bytes > _MAX_KEPT_BYTES:
-            large_files.note_read(self._size_bytes)
         if is_mapped or self._ending == (True,):
             maps.begin_call()
 
