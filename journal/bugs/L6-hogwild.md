@@ -19,3 +19,5 @@ on 20,000 they lost nothing. Each figure is of one run on a busy machine. An exe
 
 The threads of an executor still race (`hogwild_executor_dies.py`). The same rule cured that, and was left out: it cost two thirds of their rate, and an async actor's loop would wait for the very work that it had sent away.
 Calls race too if one library call lasts over a second, or if they run plain Python for over 0.1 s. Others must be let in by then, and a race cannot be recorded. Take a lock.
+
+The rule for executors also breaks programs that meet no failure. While four threads hashed, an async actor's `wait_for` of 0.1 s of sleeps missed its timeout of one second, and so did a plain actor's quick `status` call.

@@ -504,7 +504,8 @@ def test_a_file_that_is_too_large_to_keep_is_named_if_it_has_changed(testbed):
         file.truncate(300_000_000)
 
     def program(sink):
-        upwell.get(sink.add.remote(len(path.read_bytes())))
+        weights = path.read_bytes()  # Held, so that no savepoint is taken.
+        upwell.get(sink.add.remote(len(weights)))
 
     def change():
         with path.open("r+b") as file:
