@@ -14,3 +14,5 @@ The `upwell` command still took `auto` to mean the usual folder, so in a job on 
 and a key, and a worker knew only its node's socket. A node now gives its workers its address and the path of its key, and `auto` means those.
 
 Tests: `command_in_a_job_misses_its_cluster.py`, in the same folder.
+
+Only the script had the variable, so what a job's tasks and actors started still left the cluster. They now have it too: `subprocess_of_a_jobs_task_leaves_cluster.py`.

@@ -292,7 +292,6 @@ def _stream(descriptor: int) -> IO[str]:
 def _execute(path: str, source: str, argv: list[str], namespace: dict[str, Any]) -> int:
     namespace.update(__file__=path, __builtins__=builtins)
     sys.argv = argv
-    os.environ["UPWELL_ADDRESS"] = "auto"  # So the programs that it starts use this cluster too.
     # This machine may have no such file, or another version of it.
     linecache.cache[path] = len(source), None, source.splitlines(keepends=True), path
     try:

@@ -64,6 +64,8 @@ class Surroundings:
         self._set_variables(environment.env_vars, folders, directory)
         if program.mark:
             Mark(program.mark)
+            if "UPWELL_ADDRESS" not in environment.env_vars:
+                os.environ["UPWELL_ADDRESS"] = "auto"  # So the programs that a job starts use its cluster too.
         importlib.invalidate_caches()
         self._is_entered = True
 
