@@ -18,6 +18,10 @@ and `displaced` in surveys.
 **Another program's actors give it back too.** They would have been waiting had nothing frozen. If the lenders have found no room three seconds after their driver's return, as few are
 suspended as will make it (`another_program_keeps_a_suspended_ones_gpu.py`). Those keep their state, and go on when there is room again.
 
+At first a borrower's worker was just ended, so an actor that met no failure was replayed, and died if it could not be (`evicted_actor_is_replayed.py`). It now takes a checkpoint first, as any
+that is suspended does, unless it is still busy seven seconds after the driver's return. The lender waits a second longer for that. An actor that is to be suspended is also asked once more if it had passed over its last
+order as not worth an image, since it left without one.
+
 ## Still open
 
 Nothing is taken back from a group that was placed while the first was suspended (`another_programs_group_keeps_a_suspended_ones_gpu.py`), nor from an actor with `recovery="restart"`,

@@ -70,8 +70,8 @@ pub(crate) struct Host {
     max_in_flight: Option<usize>,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
     pub is_leaving: bool,
-    /// It is leaving, and has yet to be asked whether its images fit the machines that there now are.
-    must_ask_for_fit: bool,
+    /// It is leaving, and has yet to be asked for a last checkpoint, or whether its images fit the machines that there now are.
+    must_ask_again: bool,
     /// It is to leave because it is idle and its driver is absent.
     pub is_suspending: bool,
     pub keeps_no_history: bool,
@@ -136,7 +136,7 @@ impl Host {
             is_unsure: false,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
             is_leaving: false,
-            must_ask_for_fit: false,
+            must_ask_again: false,
             is_suspending: false,
             keeps_no_history: false,
             farewell_by: None,
@@ -296,7 +296,9 @@ impl Host {
 
     pub fn set_leaving(&mut self, ledger: &Ledger, is_leaving: bool) {
         if is_leaving != std::mem::replace(&mut self.is_leaving, is_leaving) {
-            self.must_ask_for_fit = is_leaving && self.is_tied(ledger);
+            // Its worker may have passed over the last order, as not yet worth an image.
+            let has_history = || ledger.tables().job(self.job).is_some_and(|job| !job.indices().is_empty());
+            self.must_ask_again = is_leaving && (self.is_tied(ledger) || (self.is_suspending && has_history()));
         }
     }
 
@@ -311,7 +313,7 @@ impl Host {
             self.next.filter(|next| *next >= self.scripted && !self.is_being_replaced())?.saturating_sub(self.covered);
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
         // A background loop would otherwise keep a leaving actor here for ever.
-        let has_news = if self.is_leaving { self.must_ask_for_fit } else { self.has_new_turns || self.reminders > 0 };
+        let has_news = if self.is_leaving { self.must_ask_again } else { self.has_new_turns || self.reminders > 0 };
         let is_stale = uncovered > 0 || has_news;
         let is_free = matches!(self.checkpoint, Checkpoint::None) && !self.is_imaging;
         (is_stale && !is_futile && !self.keeps_no_history && is_free).then_some(uncovered)
@@ -385,7 +387,7 @@ impl Host {
                     (backlog.is_leaving, backlog.is_heavy) = (true, self.is_tied(ledger));
                 }
             }
-            self.must_ask_for_fit = false;
+            self.must_ask_again = false;
             self.reminders = match backlog.is_heavy || !backlog.handles.is_empty() {
                 true if index > self.covered => MAX_REMINDERS,
                 true => self.reminders.saturating_sub(1),

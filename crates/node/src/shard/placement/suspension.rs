@@ -24,6 +24,8 @@ const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(15);
 const STRANGERS_GRACE: Duration = Duration::from_secs(3);
 /// A lender that finds no room in this time has lost it to what cannot be suspended, and holds the others up no longer.
 const RECALL_PATIENCE: Duration = Duration::from_secs(10);
+/// A borrower that has no checkpoint when only this much of that time is left is suspended with its log alone.
+const LENDERS_START: Duration = Duration::from_secs(3);
 /// A group gives up its bundles once no shard has said for this long that it has work in it.
 const GROUP_IDLE: Duration = Duration::from_secs(5);
 
@@ -59,7 +61,7 @@ struct Loan {
 
 impl Loan {
     /// As few as will make room for the lenders, and none if that cannot be done.
-    fn recall_from_strangers(&mut self, ledger: &Ledger, executor: &Executor) -> Vec<Step> {
+    fn recall_from_strangers(&mut self, ledger: &Ledger, executor: &Executor) {
         let job_of = |actor: &TaskId| ledger.tables().job(*actor).filter(|job| job.spec().group().is_none());
         let (mut needs, mut room) = (Resources::default(), executor.staffing.local.load().capacity.clone());
         self.lenders.iter().filter_map(job_of).for_each(|job| needs.add(&job.demand().resources));
@@ -79,7 +81,6 @@ impl Loan {
             !is_spared
         });
         self.borrowers.extend(in_the_way.iter().map(|(host, _)| host.job));
-        in_the_way.into_iter().map(|(host, _)| Step::Evict(host.job, host.session)).collect()
     }
 }
 
@@ -108,7 +109,11 @@ impl Suspension {
     }
 
     fn is_recalled(&self, actor: TaskId) -> bool {
-        self.loans.values().any(|loan| loan.recalled_until.is_some() && loan.borrowers.contains(&actor))
+        self.recalled_until(actor).is_some()
+    }
+
+    fn recalled_until(&self, actor: TaskId) -> Option<Time> {
+        self.loans.values().filter(|loan| loan.borrowers.contains(&actor)).filter_map(|loan| loan.recalled_until).min()
     }
 
     /// Returns whether the group must be placed again.
@@ -132,8 +137,8 @@ impl Suspension {
         if self.look_at.map_or(ledger.tables().absences().is_empty(), |at| cx.now < at) {
             return Vec::new();
         }
-        let mut steps = self.look_at_loans(cx.now, ledger, executor);
-        steps.extend(self.look_at_actors(cx.now, ledger, executor));
+        self.look_at_loans(cx.now, ledger, executor);
+        let mut steps = self.look_at_actors(cx.now, ledger, executor);
         self.look_at_groups(cx, ledger, executor);
         let is_over = ledger.tables().absences().is_empty() && self.loans.is_empty();
         self.look_at = (!is_over).then_some(cx.now + LOOK_GAP);
@@ -148,8 +153,8 @@ impl Suspension {
         steps
     }
 
-    fn look_at_loans(&mut self, now: Time, ledger: &Ledger, executor: &Executor) -> Vec<Step> {
-        let (tables, mut steps) = (ledger.tables(), Vec::new());
+    fn look_at_loans(&mut self, now: Time, ledger: &Ledger, executor: &Executor) {
+        let tables = ledger.tables();
         let before = std::mem::replace(&mut self.hosted, executor.hosts.keys().copied().collect());
         self.loans.retain(|driver, loan| {
             let could_give_back = |actor: &&TaskId| {
@@ -167,17 +172,12 @@ impl Suspension {
             if loan.lenders.is_empty() || tables.absences().drivers().any(|absent| absent == *driver) {
                 return !loan.lenders.is_empty();
             }
-            let hosts = loan.borrowers.iter().filter_map(|actor| executor.hosts.get(actor));
-            if loan.recalled_until.is_none() {
-                steps.extend(hosts.map(|host| Step::Evict(host.job, host.session)));
-            }
             let until = *loan.recalled_until.get_or_insert(now + RECALL_PATIENCE);
             if until <= now + (RECALL_PATIENCE - STRANGERS_GRACE) {
-                steps.extend(loan.recall_from_strangers(ledger, executor));
+                loan.recall_from_strangers(ledger, executor);
             }
             now < until
         });
-        steps
     }
 
     /// Tells every shard when one of this shard's drivers has come to be absent, and when it has returned or gone.
@@ -209,13 +209,13 @@ impl Suspension {
                 self.idle.insert(actor, (end, since));
                 now - since
             });
-            let is_due = idle_for >= ACTOR_IDLE;
+            let recalled_until = self.recalled_until(actor);
+            let is_due = idle_for >= ACTOR_IDLE || recalled_until.is_some();
+            let is_overdue =
+                idle_for >= CHECKPOINT_PATIENCE || recalled_until.is_some_and(|it| it <= now + LENDERS_START);
             if std::mem::replace(&mut host.is_suspending, is_due) != is_due {
                 steps.push(Step::Pump(actor));
-            } else if is_due
-                && ((host.is_packed() && !executor.drafts.is_under_way(host.session))
-                    || idle_for >= CHECKPOINT_PATIENCE)
-            {
+            } else if is_due && (is_overdue || (host.is_packed() && !executor.drafts.is_under_way(host.session))) {
                 steps.push(Step::Evict(actor, host.session));
                 if let Some(loan) = job.map(|job| self.loans.entry(job.spec().driver).or_default())
                     && !loan.borrowers.contains(&actor)
