@@ -285,3 +285,18 @@ def test_a_handle_that_a_driver_looked_up_does_not_keep_its_actor_alive():
     with pytest.raises(ActorDiedError):
         get(found.add.remote())
     until(lambda: "weakly held" not in upwell.util.list_named_actors())
+
+
+def test_making_an_actor_asks_nothing_of_the_attributes_of_its_class():
+    class Settings:
+        def __getattr__(self, name):
+            raise KeyError(name) if name == "__func__" else AttributeError(name)
+
+    @upwell.remote
+    class Stepper:
+        settings = Settings()
+
+        def step(self):
+            return 1
+
+    assert upwell.get(Stepper.remote().step.remote()) == 1

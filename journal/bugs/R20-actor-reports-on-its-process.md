@@ -5,8 +5,11 @@ The replay's reply was different, so the actor was ended for good.
 
 **Cause.** None of these was recorded.
 
-**Fix.** What is only a reading is recorded: `getrusage`, `os.times`, free disk and their kin (`_worker/inputs/gauges.py`), the time of a log's record and of an event loop, and `ssl.RAND_bytes`.
+**Fix.** What is only a reading is recorded: `getrusage`, `os.times`, free disk and their kin (`_worker/inputs/gauges.py`), the time, process and thread in a log's line, the time of an event loop, and `ssl.RAND_bytes`.
 What names something cannot be, since code goes on to use it, and an old port or address would lead nowhere. A class whose code asks for one now has `on_divergence="warn"` by default (`_identities.py`).
+
+That search at first asked each attribute of the class for `__func__`, so one whose `__getattr__` raised `KeyError` kept the actor from being made
+(`test_making_an_actor_asks_nothing_of_the_attributes_of_its_class`).
 
 **Test.** `tests/bugs/reruns/actor_reports_on_its_process.py`. The programs that need entropy which is not recorded now draw it from `_ssl`.
 

@@ -17,6 +17,8 @@ _NAMES = frozenset(
     | {"getsockname", "server_address", "server_port", "was_current_actor_reconstructed"}
 )
 _CHILDREN = frozenset({"Popen", "Process"})
+_HOLDERS = {property: "fget", staticmethod: "__func__", classmethod: "__func__"}
+"""Any other member is asked nothing, since that may run its `__getattr__`."""
 
 
 def asks_for_any(cls: type) -> bool:
@@ -34,7 +36,7 @@ def _takes_an_address(code: CodeType) -> bool:
 def _code_of(cls: type) -> set[CodeType]:
     """Of its methods, and of the functions that they have captured, or name in their own modules."""
     members = [member for base in cls.__mro__ for member in vars(base).values()]
-    functions = [it.fget if isinstance(it, property) else getattr(it, "__func__", it) for it in members]
+    functions = [getattr(it, _HOLDERS[type(it)]) if type(it) in _HOLDERS else it for it in members]
     functions = [inspect.unwrap(it) for it in functions if type(it) is FunctionType]
     codes: set[CodeType] = set()
     while functions:

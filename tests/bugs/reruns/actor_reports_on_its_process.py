@@ -33,7 +33,7 @@ class Usage(Counter):
 
 class Log(Counter):
     def report(self):
-        return logging.Formatter("%(asctime)s").format(logging.makeLogRecord({}))
+        return logging.Formatter("%(asctime)s %(process)d %(relativeCreated)d").format(logging.makeLogRecord({}))
 
 
 async def elapsed():

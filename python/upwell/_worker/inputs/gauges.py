@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import functools
+import re
 from typing import Any
 
-from upwell._recording import replayed
+from upwell._recording import replayed, site_of
+from upwell._worker.imports import when_imported
 from upwell._worker.inputs import outside, questions, sites
 
 _GAUGES = {
@@ -15,10 +18,24 @@ _GAUGES = {
     "tracemalloc": "get_traced_memory",
     "threading": "active_count",
 }
+_IN_A_LOG_LINE = re.compile(r"[({](process|thread|relativeCreated)\b")
 
 
 def install() -> None:
     questions.replace_all(_GAUGES, _reading)
+    when_imported("logging", _record_log_lines)
+
+
+def _record_log_lines(logging: Any) -> None:
+    """Only the fields that a format shows, since every record has them all."""
+    real = logging.Formatter.formatMessage
+
+    def format_message(self: Any, record: Any) -> Any:
+        for name in _IN_A_LOG_LINE.findall(getattr(self, "_fmt", None) or ""):
+            setattr(record, name, replayed(site_of(f"log {name}"), functools.partial(getattr, record, name)))
+        return real(self, record)
+
+    sites.replace(logging.Formatter, "formatMessage", format_message)
 
 
 def _reading(real: Any, name: str) -> Any:
