@@ -8,4 +8,4 @@
 
 **Test.** `test_the_place_of_a_preemption_is_found_in_a_long_loop_without_a_look_at_each_pass` in `tests/recovery/test_threads.py`.
 
-**Cost.** That recovery now takes 4 s, in one run on Python 3.11. Tracing still slows such a loop over tenfold, and more from 3.12 on, or if it counts only in attributes.
+**Cost.** That recovery now takes 4 s, in one run on Python 3.11. Tracing still slows such a loop six or seven times, and more from 3.12 on, or if it counts only in attributes.

@@ -21,6 +21,12 @@ static SET_TRACE: LazyLock<Option<SetTrace>> = LazyLock::new(|| {
     unsafe { std::mem::transmute::<*mut c_void, _>(libc::dlsym(libc::RTLD_DEFAULT, c"_PyEval_SetTrace".as_ptr())) }
 });
 
+/// From Python 3.11 on. It passes over an instruction for a fraction of what the attribute costs.
+static GET_OFFSET: LazyLock<Option<unsafe extern "C" fn(*mut PyObject) -> c_int>> = LazyLock::new(|| {
+    // SAFETY: as above.
+    unsafe { std::mem::transmute::<*mut c_void, _>(libc::dlsym(libc::RTLD_DEFAULT, c"PyFrame_GetLasti".as_ptr())) }
+});
+
 /// The offset of an instruction, and what some of its frame's variables hold there.
 type Place = (i32, Vec<(Py<PyAny>, i64)>);
 
@@ -76,17 +82,23 @@ unsafe extern "C" fn trace(listener: *mut PyObject, frame: *mut PyObject, event:
     if event != OPCODE_EVENT && event != CALL_EVENT {
         return 0;
     }
+    // SAFETY: the interpreter calls this with its lock held and both alive, and the first is what `start` gave it.
+    let (listener, frame) = unsafe {
+        let py = Python::assume_attached();
+        (Bound::from_borrowed_ptr(py, listener).cast_into_unchecked::<Listener>(), Bound::from_borrowed_ptr(py, frame))
+    };
+    if let (OPCODE_EVENT, Some((offset, _)), Some(get_offset)) = (event, &listener.get().sought, *GET_OFFSET)
+        // SAFETY: it is a frame.
+        && unsafe { get_offset(frame.as_ptr()) } != *offset
+    {
+        return 0;
+    }
     Python::attach(|py| {
-        // SAFETY: both are alive when the interpreter calls this, and the first is what `start` gave it.
-        let (listener, frame) = unsafe {
-            (
-                Bound::from_borrowed_ptr(py, listener).cast_into_unchecked::<Listener>(),
-                Bound::from_borrowed_ptr(py, frame),
-            )
-        };
         let tell = || {
             let is_wanted = match &listener.get().sought {
-                Some(place) => event == CALL_EVENT || is_at(&frame, place)?,
+                // A generator is entered again for each of its items.
+                Some(_) if event == CALL_EVENT => !frame.getattr(intern!(py, "f_trace_opcodes"))?.is_truthy()?,
+                Some(place) => is_at(&frame, place)?,
                 None => event == OPCODE_EVENT,
             };
             if is_wanted {
