@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import io
 import platform
-import sys
 import time
 
 _LOCK_PATIENCE_S = 0.02
@@ -19,7 +18,7 @@ _FUTEX = b"202" if platform.machine() == "x86_64" else b"98"
 class Activity:
     def __init__(self) -> None:
         self._stretch: object = None
-        self._first_ns = self._last_ns = self._looks = 0
+        self._first_ns = self._last_ns = 0
         self._active_at = 0.0
 
     def computed_s(self, thread_id: int, stretch: object) -> float | None:
@@ -30,17 +29,12 @@ class Activity:
             return None
         now = time.monotonic()
         if stretch != self._stretch:
-            self._stretch, self._first_ns, self._active_at, self._looks = stretch, cpu_ns, now, 0
-        self._looks += 1
+            self._stretch, self._first_ns, self._active_at = stretch, cpu_ns, now
         is_running = call in (b"running", b"-1")  # The second is a page fault.
         if is_running or cpu_ns != self._last_ns:
             self._active_at, self._last_ns = now, cpu_ns
         is_held_up = call == _FUTEX and now - self._active_at < _LOCK_PATIENCE_S
         return (cpu_ns - self._first_ns) / 1e9 if is_running or is_held_up else None
-
-    def is_interpreting(self) -> bool:
-        """Whether it has been running Python, and not a library. Each look then waits for the interpreter's lock."""
-        return (self._last_ns - self._first_ns) / 1e9 > 2 * self._looks * sys.getswitchinterval()
 
 
 def _first_word(thread_id: int, name: str) -> bytes:

@@ -47,6 +47,8 @@ class Strand:
     """It has come back in an image, and still acts for the background of the process that is gone."""
     must_yield = False
     """Its preemption is recorded, but it keeps its turn until its trap springs."""
+    is_long = False
+    """It has had to yield, and from now on does so as often as any thread."""
     blocked_at = 0.0
     tape: Tape | None = None
     """Has its inputs, unless it is a step, which has a tape of its own."""

@@ -32,7 +32,7 @@ if TYPE_CHECKING:
 # How long a strand may keep others waiting between two synchronisation points. The first is as the interpreter's.
 _SLICE_S = 0.005
 _POOLED_SLICE_S = 0.0001
-# A pooled strand that is computing hands over after this much processor time, once its library's call has returned.
+# A pooled strand that is computing first hands over after this much processor time, once its library has returned.
 _COMPUTING_SLICE_S = 0.1
 _MAX_LIBRARY_CALL_S = 1.0
 # One that is running may take further turns ahead of those that wait, until they have waited for this long.
@@ -295,7 +295,8 @@ class Turns:
         computed_s = None
         if self.is_recorded and holder.is_pooled and not holder.thread and not holder.preempted_at:
             computed_s = self._activity.computed_s(holder.native_id, (self._taken, holder.point))
-        if computed_s is not None and computed_s < (_MAX_LIBRARY_CALL_S if holder.must_yield else _COMPUTING_SLICE_S):
+        slice_s = _MAX_LIBRARY_CALL_S if holder.must_yield else _SLICE_S if holder.is_long else _COMPUTING_SLICE_S
+        if computed_s is not None and computed_s < slice_s:
             return
         if holder.must_yield:
             holder.preempted_at.append(None)
@@ -306,9 +307,7 @@ class Turns:
         if is_busy and held_s < _BUSY_SLICE_S:
             return
         was_at = top, top.f_lasti
-        # A replay finds a place by tracing, which is too slow to follow Python for long.
-        is_lost = not frames or (computed_s is not None and self._activity.is_interpreting())
-        position = None if is_lost else position_of(frames)
+        position = position_of(frames) if frames else None
         places = holder.preempted_at
         is_free = not position or (
             holder.is_pooled and (position[:3] in places or len(places) >= _MAX_POOLED_PREEMPTIONS)
@@ -322,7 +321,7 @@ class Turns:
         self._preempted_at = time.monotonic()
         self.script.record(PREEMPTION, holder.name, holder.point, (position, is_free))
         if position and computed_s is not None:
-            holder.must_yield = True
+            holder.must_yield = holder.is_long = True
         else:
             places.append(position and position[:3])
             self._preempt(holder)
