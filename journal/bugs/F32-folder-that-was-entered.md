@@ -6,6 +6,8 @@
 
 **Fix.** It is a request. A replay that finds the folder gone puts an empty one back, and takes that away when it comes to the removal, as in [F19](F19-removed-file-came-back.md).
 
-**Test.** `test_a_replay_enters_a_folder_that_it_has_removed_since`.
+It enters the folder that the first attempt came to, wherever a link leads by now, and goes along when it comes to a logged move of that folder.
+
+**Tests.** `test_a_replay_enters_a_folder_that_it_has_removed_since` and the next.
 
 **Cost.** The empty folder stays if it was another that removed it.

@@ -4,8 +4,9 @@
 
 **Cause.** `importlib` and `runpy` read source without `open`, so that was not recorded.
 
-**Fix.** A file that the user's code loads by `exec_module`, `reload` or `run_path` is recorded, and a replay compiles what it held (`_worker/inputs/sources.py`). An `import` statement is left alone.
+**Fix.** A file that the user's code loads by `exec_module`, `load_module`, `reload` or `run_path` is recorded, and a replay compiles what it held (`_worker/inputs/sources.py`). So is the absence of such a file.
+An `import` statement is left alone, unless a step has just written the file.
 
-**Test.** `test_a_replay_runs_the_code_that_a_file_had_then`.
+**Tests.** `test_a_replay_runs_the_code_that_a_file_had_then` and `test_a_replay_imports_what_its_step_wrote_and_misses_what_it_missed`.
 
 **Cost.** Such a file is read twice.

@@ -16,7 +16,7 @@ Resources and placement are still no part of a digest. They say where a child ru
 At first too few functions knew that. A replay that began with `os.setpriority`, `resource.prlimit` or `psutil.Process` on its own PID raised, and so did one that bound
 `gethostbyname(gethostname())` on another machine. The tests are `old_pid_names_no_process.py` and `tests/bugs/durability/old_address_cannot_be_bound.py`.
 
-A command that a re-run started was given the old PID, and did not find it (`kept_pid_is_given_to_a_command.py`). It is now translated where it can be nothing else: in `/proc/PID`, and after
+A command that a re-run started was given the old PID, and did not find it (`kept_pid_is_given_to_a_command.py`). It is now translated where it can be nothing else: in a path that begins `/proc/PID`, and after
 the `-p` or `--pid` of `ps` and its kin. Any other number in a command stays, since `head -n 64` must not change for a worker whose PID was 64.
 
 **Cost.** An attribute that holds a PID keeps the old one after a recovery, and C, or another process, is not told what that stands for. Speed was not measured.

@@ -5,6 +5,7 @@ import concurrent.futures
 import contextlib
 import fcntl
 import http.server
+import importlib.machinery
 import importlib.util
 import itertools
 import json
@@ -698,6 +699,53 @@ def test_a_replay_enters_a_folder_that_it_has_removed_since(testbed, folder):
     (folder / "job" / "order").write_text("first")
     assert once(testbed, work) == "first"
     assert not (folder / "job").exists()
+
+
+def test_a_replay_enters_the_folder_that_a_link_led_to_and_moves_along_with_it(testbed, folder):
+    def publish(version):
+        (folder / "draft").mkdir()
+        os.chdir(folder / "draft")
+        (folder / "draft").rename(folder / version)
+        pathlib.Path("name").write_text(version)
+        os.symlink(folder / version, folder / "link")
+        os.replace(folder / "link", folder / "latest")
+        os.chdir(folder / "latest")
+        return os.path.basename(os.getcwd())
+
+    assert once(testbed, lambda: [publish("v1"), publish("v2")]) == ["v1", "v2"]
+    assert sorted(os.listdir(folder)) == ["latest", "v1", "v2"]
+
+
+def test_a_replay_imports_what_its_step_wrote_and_misses_what_it_missed(testbed, folder):
+    def work():
+        loader, found = importlib.machinery.SourceFileLoader("gains", str(folder / "gains.py")), []
+        with contextlib.suppress(FileNotFoundError):
+            found.append(loader.get_code("gains").co_name)
+        (folder / "gains.py").write_text("GAIN = 1")
+        sys.path.append(str(folder))
+        found.append(importlib.import_module("gains").GAIN)
+        for gain in 20, 300:
+            (folder / "gains.py").write_text(f"GAIN = {gain}")
+            found.append(loader.load_module().GAIN)
+        return found
+
+    assert once(testbed, work) == [1, 20, 300]
+
+
+def test_a_command_is_given_a_folder_that_is_named_after_an_earlier_pid(testbed, folder):
+    @upwell.remote
+    class Builder:
+        def __init__(self):
+            self.folder = folder / "proc" / str(os.getpid())
+            self.folder.mkdir(parents=True)
+
+        def build(self):
+            return subprocess.run(["touch", self.folder / "built"]).returncode
+
+    builder = Builder.remote()
+    assert upwell.get(builder.build.remote()) == 0
+    upwell.kill(builder, no_restart=False)
+    assert upwell.get(builder.build.remote()) == 0
 
 
 def test_a_replay_runs_the_code_that_a_file_had_then(testbed, folder):

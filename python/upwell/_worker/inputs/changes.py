@@ -60,21 +60,39 @@ def install() -> None:
 
 
 def _entering(real: Any, name: str) -> Any:
-    """The step may have removed or moved the folder since. It is put back until the replay comes to that."""
+    def enter(path: Any, folder: str) -> str:
+        real(path)
+        with contextlib.suppress(OSError):  # Another may have removed it already.
+            return os.getcwd()
+        return folder
 
     def chdir(path: Any) -> None:
         if not (asker := outside.asker()) or not (folder := outside.path_of(path)):
-            return real(path)  # type: ignore[no-any-return]
-        if not (request := Request(questions.site_for(asker[0], name, folder, (), {}))).is_logged:
-            return request.carry_out(lambda: real(path))  # type: ignore[no-any-return]
-        request.outcome()
-        with unrecorded():
-            if not disks.is_guarded and (absent := disks.absent(os.path.realpath(folder))):
-                os.makedirs(absent[-1], exist_ok=True)
-                disks.note_put_back(absent)
-        real(path)
+            real(path)
+        elif (request := Request(questions.site_for(asker[0], name, folder, (), {}))).is_logged:
+            _enter_again(request.outcome())  # A link may lead elsewhere by now.
+        else:
+            request.carry_out(lambda: enter(path, folder))
 
     return chdir
+
+
+def _enter_again(folder: str) -> None:
+    """The step may have removed or moved it since. It is put back until the replay comes to that."""
+    with unrecorded():
+        if not disks.is_guarded and (absent := disks.absent(folder)):
+            os.makedirs(absent[-1], exist_ok=True)
+            disks.note_put_back(absent)
+        os.chdir(folder)
+
+
+def _follow_move(source: str, target: str) -> None:
+    """A working directory goes along with its folder."""
+    with unrecorded(), contextlib.suppress(OSError):
+        folder, name = os.path.split(os.path.normpath(source))
+        source, here = os.path.join(os.path.realpath(folder), name), os.getcwd()
+        if (here + os.sep).startswith(source + os.sep):
+            _enter_again(os.path.realpath(target) + here[len(source) :])
 
 
 def _changing(real: Any, name: str) -> Any:
@@ -116,13 +134,15 @@ class _Change:
             for folder in request.intent.missing_folders:
                 disks.note_creation(folder, site_of(done.token, folder), is_logged=request.is_logged)
             disks.note_creation(self._path, done.token, is_logged=request.is_logged)
+        target = outside.path_of(done.value) if self._name == "move" else self._path
         if request.is_logged:
+            if self._removed and self._is_move and target:
+                _follow_move(self._removed, target)
             self._make_if_lost(done.disk)
             if self._removed:
                 disks.take_away(self._removed)
         if self._removed:
             disks.forget(self._removed)
-            target = outside.path_of(done.value) if self._name == "move" else self._path
             handles.note_move(self._removed, target if self._is_move else None)
         return done.value
 

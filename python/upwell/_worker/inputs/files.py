@@ -143,10 +143,7 @@ def _open_bare(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None =
 
 def past_contents(frame: FrameType, author: Author, path: str) -> bytes | None:
     """Records a file that native code is about to read. Returns what it held the first time, if that has changed."""
-    try:
-        descriptor = _open_descriptor(frame, author, path, os.O_RDONLY | os.O_NONBLOCK)
-    except OSError:
-        return None
+    descriptor = _open_descriptor(frame, author, path, os.O_RDONLY | os.O_NONBLOCK)
     try:
         return handle.past_contents() if (handle := handles.find(descriptor)) else None
     finally:

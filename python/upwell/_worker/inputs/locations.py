@@ -24,7 +24,8 @@ _TAKE_A_PID: dict[str, dict[str, tuple[int, ...]]] = {
 }
 """Which arguments of each function are PIDs."""
 _WATCHERS = "ps|top|lsof|pidstat|pstree|taskset|renice|ionice|chrt|prlimit|py-spy"
-_IN_A_COMMAND = re.compile(rf"(/proc/|\b(?:{_WATCHERS})(?:[ \0][^|;&\n]*?)?[ \0](?:-c?p|--pid)[ \0=]*)(\d+)\b")
+_AS_AN_OPTION = rf"\b(?:{_WATCHERS})(?:[ \0][^|;&\n]*?)?[ \0](?:-c?p|--pid)[ \0=]*"
+_IN_A_COMMAND = re.compile(rf"""((?<![^\s\0'"<>=(])/proc/|{_AS_AN_OPTION})(\d+)\b""")
 _OF_A_PROCESS = re.compile(r"^/proc/(\d+)(?=/|$)")
 
 _real_pid, _real_parent, _real_host, _real_address = os.getpid, os.getppid, socket.gethostname, socket.gethostbyname

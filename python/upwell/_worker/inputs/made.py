@@ -40,6 +40,10 @@ def note(path: Any) -> None:
                     del noted[oldest]
 
 
+def is_recent(path: str) -> bool:
+    return path in _latest.get(os.path.dirname(path), ())
+
+
 def by_this_job() -> list[str]:
     """But for the files that are still open, and their folders, which an image takes along."""
     task = _task()

@@ -28,7 +28,11 @@ def _reading(real: Any, _name: str) -> Any:
     def read(*args: Any, **keywords: Any) -> Any:
         path = outside.path_of(args[0]) if args and keywords.get("filesystem") is None else None
         asker = outside.asker() if path else None
-        if not path or not asker or (content := files.past_contents(*asker, path)) is None:
+        try:
+            content = files.past_contents(*asker, path) if path and asker else None
+        except OSError:  # The library has an error of its own for that.
+            content = None
+        if not path or content is None:
             return real(*args, **keywords)
         with _copy_of(path, content) as copy:
             return real(copy, *args[1:], **keywords)

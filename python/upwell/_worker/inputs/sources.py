@@ -1,6 +1,6 @@
 """Python files that a step runs by their paths, or reloads. It may have written them, so they are inputs.
 
-What an `import` statement loads is the program itself, and is not recorded.
+What an `import` statement loads is the program itself, and is recorded only if a step has just written it.
 """
 
 from __future__ import annotations
@@ -11,8 +11,10 @@ from importlib.machinery import SourceFileLoader
 from typing import Any
 
 from upwell._native import Recorder
-from upwell._worker.inputs import files, sites
+from upwell._worker.inputs import files, made, sites
 from upwell._worker.inputs.sites import Author
+
+_IMPORTERS = "importlib", "importlib._bootstrap", "importlib._bootstrap_external"
 
 
 def install() -> None:
@@ -20,9 +22,11 @@ def install() -> None:
 
     def get_code(self: Any, name: str) -> Any:
         frame: Any = sys._getframe(1)
-        while frame and frame.f_code.co_name in ("exec_module", "_exec", "reload"):
-            frame = frame.f_back
-        source = _past_source(frame, self.path)
+        is_import = False
+        while frame and frame.f_globals.get("__name__") in _IMPORTERS:
+            frame, is_import = frame.f_back, is_import or frame.f_code.co_name == "_find_and_load"
+        is_input = type(self).get_data is SourceFileLoader.get_data and (not is_import or made.is_recent(self.path))
+        source = _past_source(frame, self.path) if is_input else None
         return real_get_code(self, name) if source is None else self.source_to_code(source, self.path)
 
     def open_code(path: str) -> Any:
