@@ -213,6 +213,7 @@ impl<C: Core> Life<C> {
             woke_at = Instant::now();
             let now = clock::now();
             self.voucher.iter_mut().for_each(|voucher| voucher.begin_turn(now, self.core.view()));
+            self.watermarks.iter_mut().for_each(|file| file.renew(now));
             self.read(now, &events)?;
         }
     }
@@ -434,7 +435,7 @@ impl<C: Core> Life<C> {
             }
             Output::Disk(volume, DiskOp::Sync { ticket }) => inbox.push(Input::Synced { volume, ticket }),
             Output::Disk(..) => {}
-            Output::Watermarks(bytes) => self.watermarks.iter().for_each(|file| file.write(&bytes)),
+            Output::Watermarks(bytes) => self.watermarks.iter_mut().for_each(|file| file.write(bytes.clone())),
             Output::Replay(replay) => {
                 let mailbox = self.mailbox.clone();
                 let work = move || mailbox.tell(News::Input(Input::Replayed(replay.run())));

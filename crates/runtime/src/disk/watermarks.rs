@@ -5,17 +5,22 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use upwell_link::{Fingerprint, private};
-use upwell_protocol::NodeId;
+use upwell_protocol::{Duration, NodeId, Time};
 
 use crate::os;
 
 /// Nobody removes the file of a node that was killed for good. So there are at most this many, besides those in use.
 const FILES_KEPT: usize = 1_000;
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct WatermarkFile {
     path: PathBuf,
     file: File,
+    owner: (Fingerprint, NodeId),
+    latest: Bytes,
+    next_renewal: Time,
 }
 
 impl WatermarkFile {
@@ -23,20 +28,37 @@ impl WatermarkFile {
     pub fn open(cluster: Fingerprint, node: NodeId) -> io::Result<(Self, Vec<u8>)> {
         let folder = folder()?;
         private::open_folder(&folder)?;
-        let (path, mut left) = (folder.join(format!("{cluster}-{node}")), Vec::new());
+        // In a chroot the folder may be on a disk, and so outlast the boot, or come back with an old image.
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let (path, mut left) = (folder.join(format!("{cluster}-{}-{node}", boot.trim())), Vec::new());
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         // A copy of the node may be running.
         file.try_lock()?;
         file.read_to_end(&mut left)?;
         sweep(&folder)?;
-        Ok((WatermarkFile { path, file }, left))
+        Ok((WatermarkFile { path, file, owner: (cluster, node), latest: Bytes::new(), next_renewal: Time(0) }, left))
     }
 
     /// If that fails, the next life finds none.
-    pub fn write(&self, watermarks: &[u8]) {
-        if self.file.write_all_at(watermarks, 0).is_err() {
+    pub fn write(&mut self, watermarks: Bytes) {
+        if self.file.write_all_at(&watermarks, 0).is_err() {
             let _ = fs::remove_file(&self.path);
         }
+        self.latest = watermarks;
+    }
+
+    /// Makes the file again if there was no room for it, or it has been removed, as by systemd when its user logs out.
+    pub fn renew(&mut self, now: Time) {
+        if now < self.next_renewal {
+            return;
+        }
+        if !self.path.exists()
+            && let Ok((mut renewed, _)) = Self::open(self.owner.0, self.owner.1)
+        {
+            renewed.write(self.latest.clone());
+            *self = renewed;
+        }
+        self.next_renewal = now + RENEWAL_INTERVAL;
     }
 }
 
