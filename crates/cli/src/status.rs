@@ -54,6 +54,8 @@ pub struct Overview {
     address: String,
     nodes: Vec<Row>,
     shards: Vec<ShardRow>,
+    /// Why nothing is decided.
+    waiting: Option<String>,
 }
 
 /// Which nodes hold a shard. It tells whether it is safe to take another machine away.
@@ -96,7 +98,12 @@ impl Overview {
         let listed = cluster.nodes().filter(|node| answers.contains_key(&node.id) || !is_forgotten(node.id));
         let mut nodes: Vec<Row> = listed.map(|node| account.local_row(node, cluster)).collect();
         nodes.extend(account.member_rows(|id| cluster.nodes().all(|node| node.id != id)));
-        Overview { address: cluster.address().to_string(), nodes, shards: account.shard_rows() }
+        Overview {
+            address: cluster.address().to_string(),
+            nodes,
+            shards: account.shard_rows(),
+            waiting: account.waiting(),
+        }
     }
 
     fn of_remote(address: &Address, key: &Key) -> Result<Self, Error> {
@@ -105,7 +112,7 @@ impl Overview {
             (answers, _) => {
                 let account = Account::new(&answers);
                 let (nodes, shards) = (account.member_rows(|_| true), account.shard_rows());
-                Ok(Overview { address: address.to_string(), nodes, shards })
+                Ok(Overview { address: address.to_string(), nodes, shards, waiting: account.waiting() })
             }
         }
     }
@@ -118,7 +125,10 @@ impl Overview {
             ["ID", "MACHINE", "ENDPOINT", "PID", "CPUS", "FREE DISK", "STATE", "ROLES"],
             self.nodes.iter().map(Row::cells),
         ));
-        self.shards.iter().flat_map(|shard| &shard.outage).for_each(|outage| say(format_args!("\n{outage}")));
+        self.waiting
+            .iter()
+            .chain(self.shards.iter().flat_map(|shard| &shard.outage))
+            .for_each(|outage| say(format_args!("\n{outage}")));
         let full: Vec<_> = self.nodes.iter().filter(|node| node.disk_is_full).map(|node| &node.id[..]).collect();
         if !full.is_empty() {
             let cure = "Unless other machines have taken their place, new values that would be copied there raise \
@@ -208,6 +218,13 @@ impl<'a> Account<'a> {
             counts: self.answers.get(&id).map(|status| status.counts),
         });
         rows.collect()
+    }
+
+    fn waiting(&self) -> Option<String> {
+        let awaited = self.answers.values().find_map(|status| status.awaited.as_ref());
+        let otherwise = "No node that answers has joined the cluster yet. If this lasts, start those that are down.";
+        let has_no_view = self.view.is_none() && !self.answers.is_empty();
+        awaited.map(ToString::to_string).or(has_no_view.then(|| otherwise.to_owned()))
     }
 
     fn disk(&self, node: NodeId) -> Option<DiskSpace> {

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 use upwell_protocol::coordination::{Ancestry, Body, ClusterId, Message, Position, Request};
 use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
-    Charter, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, Time, Timeouts, View,
-    earliest,
+    Awaited, Charter, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, Time, Timeouts,
+    View, earliest,
 };
 
 use crate::ancestry::{self, Kinship};
@@ -216,6 +216,20 @@ impl Coordinator {
     /// A voter names the leader that it follows now, and any other node the one that made the latest view.
     pub fn leader(&self) -> Option<NodeId> {
         self.view.as_ref().and(self.leader_peer()).map(|leader| leader.node)
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.outbox.cluster()
+    }
+
+    pub fn awaited(&self) -> Option<Awaited> {
+        let is_alone = self.ledger.state().is_some_and(|state| state.view.members.keys().eq([&self.info.peer.node]));
+        match &self.life {
+            Life::Joining(joining) if is_alone && !joining.doubters().is_empty() => {
+                Some(Awaited::Contacts(joining.doubters().to_vec()))
+            }
+            _ => self.office.recovery.as_ref()?.awaited.clone().map(Awaited::Voters),
+        }
     }
 
     fn stir(&mut self, now: Time) -> Time {
@@ -485,7 +499,7 @@ impl Coordinator {
 
     /// Returns whether a change was proposed.
     fn poll_council(&mut self, now: Time) -> bool {
-        let contacts_agree = matches!(&self.life, Life::Joining(joining) if joining.all_contacts_agree());
+        let contacts_agree = matches!(&self.life, Life::Joining(joining) if joining.doubters().is_empty());
         self.office.poll_recovery(now, contacts_agree, &mut self.ledger, &mut self.outbox);
         self.office.poll(now, &self.info, &mut self.ledger, &mut self.outbox, &mut self.random)
     }

@@ -61,8 +61,8 @@ impl Joining {
         &self.contacts
     }
 
-    pub fn all_contacts_agree(&self) -> bool {
-        self.doubters.is_empty()
+    pub fn doubters(&self) -> &[SocketAddr] {
+        &self.doubters
     }
 
     /// Whether a node that has no state should get it from a contact. A newcomer waits for its parent in the tree,

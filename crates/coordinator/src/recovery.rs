@@ -93,6 +93,8 @@ pub(crate) struct Recovery {
     standing: (Standing, Time),
     next_canvass: Time,
     quorum_since: Option<Time>,
+    /// The voters for lack of which there is no quorum, if the rest could go on without them.
+    pub awaited: Option<Vec<NodeId>>,
     logged_absent: Vec<NodeId>,
     pause: Duration,
     paused_until: Time,
@@ -117,6 +119,7 @@ impl Recovery {
             standing: (Standing::Led, now),
             next_canvass: now,
             quorum_since: None,
+            awaited: None,
             logged_absent: Vec::new(),
             pause: FIRST_PAUSE,
             paused_until: now,
@@ -207,6 +210,7 @@ impl Recovery {
     pub fn poll(&mut self, now: Time, contacts_agree: bool, ledger: &mut Ledger, outbox: &mut Outbox) {
         let Some(state) = ledger.state().cloned() else { return };
         self.note_sender(now, self.info.peer, state.position());
+        self.awaited = None;
         // A voter that is alone because the other was forgotten still has that one among its contacts.
         let is_unopposed = contacts_agree || state.view.members.len() > 1;
         let may_act = self.holders.len() > 1 || (is_unopposed && now - self.started >= LONE_GRACE);
@@ -219,7 +223,7 @@ impl Recovery {
             self.holders.iter().for_each(|it| outbox.send(it.peer().address, Body::Recovery(RecoveryMessage::Canvass)));
         }
         self.next_check = Some(self.next_canvass);
-        let Some(present) = self.may_convene(now) else { return self.log_wait(now, outbox) };
+        let Some(present) = self.may_convene(now) else { return self.note_wait(now, outbox) };
 
         self.attempt.take_if(|attempt| attempt.base != state.position());
         let mut attempt = self.attempt.take().unwrap_or_else(|| {
@@ -276,13 +280,17 @@ impl Recovery {
         (has_waited && now >= self.paused_until).then_some(present)
     }
 
-    fn log_wait(&mut self, now: Time, outbox: &mut Outbox) {
+    fn note_wait(&mut self, now: Time, outbox: &mut Outbox) {
         let absent = self.holders.iter().filter(|it| !it.is_gone && it.answer(now, self.timeouts).is_none());
         let absent: Vec<_> = absent.map(|holder| holder.seat.node).collect();
-        let is_notable = self.quorum_since.is_none() && now - self.standing.1 >= NOTABLE_WAIT;
-        if is_notable && (1..self.council.majority()).contains(&absent.len()) && absent != self.logged_absent {
-            self.logged_absent.clone_from(&absent);
-            outbox.log(LogEvent::AwaitsVoters(absent));
+        let waited = now - self.standing.1;
+        let is_stuck = self.quorum_since.is_none() && waited >= self.timeouts.failure;
+        if is_stuck && (1..self.council.majority()).contains(&absent.len()) {
+            if waited >= NOTABLE_WAIT && absent != self.logged_absent {
+                self.logged_absent.clone_from(&absent);
+                outbox.log(LogEvent::AwaitsVoters(absent.clone()));
+            }
+            self.awaited = Some(absent);
         }
     }
 

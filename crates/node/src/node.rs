@@ -58,7 +58,7 @@ impl Node {
         let coordinator = Coordinator::new(info, found, contacts, disk.coordinator, limits.timeouts, seed, now);
         let mut outbox = Outbox::new(me);
         outbox.push(Output::Watermarks(watermarks.encode()));
-        if watermarks.lives().len() == 1 && !watermarks.contacts().is_empty() {
+        if !watermarks.contacts().is_empty() {
             let others = watermarks.contacts();
             outbox.push(Output::Log(format!("this disk lacks some of what the node had, so it asks {others:?} first")));
         }
@@ -239,6 +239,7 @@ impl Node {
             view: self.commons.view.as_deref().cloned(),
             leader: self.coordinator.leader(),
             ready,
+            awaited: self.coordinator.awaited(),
             disk: self.commons.disks.of(node),
             counts,
         }
@@ -394,8 +395,8 @@ impl Node {
     /// Returns whether there is a view.
     fn handle_view(&mut self, now: Time) -> bool {
         let Some(view) = self.coordinator.view().cloned() else { return false };
-        let me = self.id();
-        self.change_watermarks(|watermarks| watermarks.note_view(me, &view));
+        let (me, cluster) = (self.id(), self.coordinator.cluster());
+        self.change_watermarks(|watermarks| watermarks.note_view(me, cluster, &view));
         let commons = &mut self.commons;
         let before = commons.view.replace(view.clone());
         event_log::describe_view(commons.outbox.me, before.as_deref(), &view, &mut commons.chronicle.unlogged);

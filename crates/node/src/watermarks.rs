@@ -8,8 +8,9 @@ use std::{collections::BTreeMap, net::SocketAddr};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::replication::Position;
+use upwell_coordinator::DiskRecord;
 use upwell_protocol::{DiskOp, Files, Incarnation, NodeId, ShardId, View, codec};
+use upwell_protocol::{coordination::ClusterId, replication::Position};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const LIVES_KEPT: usize = 64;
@@ -22,8 +23,11 @@ pub struct Watermarks {
     copies: BTreeMap<ShardId, Position>,
     /// The checksum of the coordinator's file as it was last synced and of each later write, with its sync's ticket.
     records: Vec<(u64, u64)>,
-    /// Other nodes of its last view. A founder whose disk is from before they joined must hear from them first.
+    /// Other nodes of its last view, and their cluster.
     contacts: Vec<SocketAddr>,
+    cluster: Option<ClusterId>,
+    /// A life has found its disk short of the watermarks, and none has had a view since.
+    is_behind: bool,
 }
 
 impl Watermarks {
@@ -36,15 +40,18 @@ impl Watermarks {
         let mut lives = if is_reached { left.lives } else { Vec::new() };
         lives.push(me);
         lives.drain(..lives.len().saturating_sub(LIVES_KEPT));
-        let contacts = if records.is_empty() { Vec::new() } else { left.contacts };
-        Watermarks { lives, copies, records, contacts }
+        let cluster = DiskRecord::read(coordinator).map(|record| record.cluster);
+        let contacts = if cluster == left.cluster { left.contacts } else { Vec::new() };
+        Watermarks { lives, copies, records, contacts, cluster, is_behind: left.is_behind || !is_reached }
     }
 
+    /// Those that a founder must hear from first, as its disk may be from before they joined.
     pub fn contacts(&self) -> &[SocketAddr] {
-        &self.contacts
+        if self.is_behind { &self.contacts } else { &[] }
     }
 
-    pub fn note_view(&mut self, me: NodeId, view: &View) {
+    pub fn note_view(&mut self, me: NodeId, cluster: Option<ClusterId>, view: &View) {
+        (self.cluster, self.is_behind) = (cluster, false);
         let others = view.living_nodes().map(|info| info.peer).filter(|peer| peer.node != me);
         self.contacts = others.take(CONTACTS_KEPT).map(|peer| peer.address).collect();
     }

@@ -349,6 +349,7 @@ pub struct Status {
     pub leader: Option<NodeId>,
     /// The node's own shard is at home and saving, and the node is not draining.
     pub ready: bool,
+    pub awaited: Option<crate::Awaited>,
     /// `None` if the node has no disk.
     pub disk: Option<DiskSpace>,
     pub counts: Counts,

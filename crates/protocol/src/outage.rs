@@ -1,6 +1,8 @@
-//! Why a shard is not saving, in words for whoever is waiting for it.
+//! Why a shard is not saving, or a cluster is not starting, in words for whoever is waiting for it.
 
-use std::fmt;
+use std::{fmt, net::SocketAddr};
+
+use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, ShardId, View};
 
@@ -57,7 +59,6 @@ impl Outage {
 impl fmt::Display for Outage {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let home = self.shard.home();
-        let list = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
         write!(f, "The shard of node {home} ")?;
         match &self.cause {
             Cause::Unexplained { copies, voters } => write!(
@@ -99,4 +100,37 @@ impl fmt::Display for Outage {
             ),
         }
     }
+}
+
+/// Whom a node must hear from before there can be another view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// Few enough to be done without, on an operator's word.
+    Voters(Vec<NodeId>),
+    /// Its disk says that it is alone, but these may know better.
+    Contacts(Vec<SocketAddr>),
+}
+
+impl fmt::Display for Awaited {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Awaited::Voters(nodes) => write!(
+                f,
+                "The cluster waits for nodes {}, whose disks may be the latest. Start them, or if they will never \
+                 return, run {}.",
+                list(nodes),
+                list(&Vec::from_iter(nodes.iter().map(|node| format!("`upwell forget {node}`"))))
+            ),
+            Awaited::Contacts(addresses) => write!(
+                f,
+                "The founder's disk may be from before the nodes at {} joined, so it waits for them. Start them. Or, \
+                 to go on from that disk alone, reboot its machine and start it without `--join`.",
+                list(addresses)
+            ),
+        }
+    }
+}
+
+fn list(items: &[impl ToString]) -> String {
+    Vec::from_iter(items.iter().map(ToString::to_string)).join(", ")
 }

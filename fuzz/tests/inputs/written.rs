@@ -63,7 +63,8 @@ fn add_frames(blob: BlobId, seeds: &mut Seeds) {
     seeds.add("wire", &[&[wire::CLIENT_FRAME], &encode(&ClientFrame::Chunk(chunk))]);
 
     let Peer { node, incarnation, .. } = peer();
-    let status = Status { node, view: None, leader: None, ready: true, disk: None, counts: Counts::default() };
+    let status =
+        Status { node, view: None, leader: None, ready: true, awaited: None, disk: None, counts: Counts::default() };
     let observation = Observation { status, incarnation, usage: Usage::default(), account: Account::default() };
     seeds.add("wire", &[&[wire::NODE_FRAME], &encode(&NodeFrame::Observation(observation.into()))]);
 }

@@ -159,7 +159,10 @@ impl Keeper {
                     self.exchange.state().end(Ending::ClusterGone(*timeout));
                 }
                 None if lost_at.elapsed() > WARNING_DELAY => {
-                    let outage = Outage::observed(scout.view(), caller.shard);
+                    let outage = match scout.awaited() {
+                        Some(awaited) => awaited.to_string(),
+                        None => Outage::observed(scout.view(), caller.shard).to_string(),
+                    };
                     if told.replace(outage.clone()).as_ref() != Some(&outage) {
                         self.exchange.state().warn(format!("This driver is cut off from its shard. {outage}"));
                     }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use upwell_link::{Address, tls::Tls};
 use upwell_protocol::wire::Hello;
-use upwell_protocol::{CallerId, Peer, Set, ShardId, View};
+use upwell_protocol::{Awaited, CallerId, Peer, Set, ShardId, View};
 
 use super::{connection::Connection, status::status_through};
 use crate::threads::alarm::Alarm;
@@ -57,6 +57,8 @@ pub struct Scout {
     /// The last that answered directly.
     last_reached: Option<SocketAddr>,
     answered_at: Instant,
+    /// As a node has said, since the view last changed or the driver was last attached.
+    awaited: Option<Awaited>,
 }
 
 impl Scout {
@@ -88,6 +90,7 @@ impl Scout {
                     relay: None,
                     last_reached: None,
                     answered_at: Instant::now(),
+                    awaited: None,
                 };
                 scout.learn_members();
                 if let Some(connection) = host.block(|| scout.attach_nearby(endpoint, &report)) {
@@ -97,7 +100,13 @@ impl Scout {
             host.block(|| thread::sleep(ROUND));
             host.check_interrupt()?;
         }
-        Err(Error::NotReady { address: address.to_string() })
+        let ask =
+            || survey(endpoints, &tls, Viewing::Never, STATUS_TIMEOUT).iter().find_map(|it| it.1.ok()?.status.awaited);
+        Err(Error::NotReady { address: address.to_string(), awaited: host.block(ask) })
+    }
+
+    pub fn awaited(&self) -> Option<&Awaited> {
+        self.awaited.as_ref()
     }
 
     pub fn view(&self) -> &View {
@@ -152,7 +161,7 @@ impl Scout {
             if primary.is_some_and(|primary| self.remembers(route, primary))
                 && let Some(connection) = self.attach(route, &report, Some(caller))
             {
-                (self.attached, self.relay) = (primary, route.relay);
+                (self.attached, self.relay, self.awaited) = (primary, route.relay, None);
                 return Some(connection);
             }
         }
@@ -215,9 +224,10 @@ impl Scout {
         self.asking.remove(&route);
         if let Ok(report) = &mut answer {
             (self.answered_at, self.last_reached) = (Instant::now(), Some(route.relay.unwrap_or(route.endpoint)));
+            self.awaited = report.status.awaited.take().or(self.awaited.take());
             let is_later = |view: &View| view.version > self.view.version && self.has_every_member(view);
             if let Some(view) = report.status.view.take().filter(is_later) {
-                self.view = view;
+                (self.view, self.awaited) = (view, None);
                 self.learn_members();
             }
         }

@@ -68,8 +68,15 @@ impl Node {
             match wire.reader.read_frame(&mut wire.stream).ok()? {
                 Hello::Status { view_after } => {
                     let (view, counts) = (Some(view).filter(|view| view.version > view_after), Counts::default());
-                    let status =
-                        Box::new(Status { node: peer.node, view, leader: None, ready: true, disk: None, counts });
+                    let status = Box::new(Status {
+                        node: peer.node,
+                        view,
+                        leader: None,
+                        ready: true,
+                        awaited: None,
+                        disk: None,
+                        counts,
+                    });
                     wire.stream.write_all(&frame::encode(&NodeFrame::Status { status, socket: socket.clone() })).ok()
                 }
                 hello => arrived.send((hello, wire)).ok(),

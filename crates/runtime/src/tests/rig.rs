@@ -49,7 +49,15 @@ impl Core for Puppet {
     }
 
     fn status(&self) -> Status {
-        Status { node: self.node, view: None, leader: None, ready: false, disk: None, counts: Counts::default() }
+        Status {
+            node: self.node,
+            view: None,
+            leader: None,
+            ready: false,
+            awaited: None,
+            disk: None,
+            counts: Counts::default(),
+        }
     }
 
     fn account(&self, _: Time, _: &Query) -> Account {
