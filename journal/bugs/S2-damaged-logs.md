@@ -32,7 +32,10 @@ chaos run now also spoil two words, so that they still need the other copies.
 **Several bad bytes of one record, on every disk.** The shard waited for a backup, though each byte was sound somewhere. Nodes now also send each other
 what they can make out in their damaged frames. Where another's version differs, a node tries those bytes, until its frame's checksum agrees (`disk/splice.rs`).
 The tests are `cluster/bad_stretches_in_one_record.py` and `an_entry_or_a_snapshot_that_is_damaged…` in the store. There is a new message, and no cost without damage.
-It takes one disk whose frame is damaged only within records, and in the same frame in no shard that others have whole. Otherwise the shard still waits, and says why.
+
+**Still open.** That takes one disk whose frame is damaged only within records, and in the same frame in no shard that others have whole. Otherwise the shard waits, and says why
+(`cluster/bad_headers_and_stretches.py`). Once every disk has lost the frame's checksum too, nothing can confirm a repair, and a vote of two against one might give a wrong record.
+A checksum of each entry, the same on every copy, would do. It would change the log's format, and was not tried.
 
 **The very end of a log** cannot be told from a torn write. An empty frame confirms all before it, 100 ms after the last sync. Damage from some record to the end,
 that frame included, leaves just the bytes that a power cut could have left in the middle of writing the record. So a node must take the shorter log, or never come

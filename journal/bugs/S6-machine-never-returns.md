@@ -33,7 +33,7 @@ simulator had been made to excuse the second. Waiting had lost neither, so that 
 copied with it, and says nothing of what later lives have promised.
 
 **Still open.** After the machines themselves have restarted, a voter or a copy that stays away is waited for, until `upwell forget`
-(`cluster/power_cut_one_of_three_gone.py`). So it is in a container that has been given a new `/dev/shm`.
+(`cluster/power_cut_one_of_three_gone.py` and `power_cut_one_of_five_gone.py`), [as users are told](S20-nobody-said-what-to-run.md). So it is in a container that has been given a new `/dev/shm`.
 No rule can do better and keep the data.
 Take a shard on A, B and C, and two runs:
 1. Power fails at time *t*. All return with their own disks, but for C, which is gone.
