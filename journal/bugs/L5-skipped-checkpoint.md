@@ -9,5 +9,11 @@ what the call had read.
 
 **Tests.** `admitted/skipped_checkpoint_kills_actor.py`.
 
-**Still open.** An actor whose checkpoint never fits answers nothing more until room is made (`admitted/reply_waits_for_room_for_ever.py`). Its call should raise
-`OutOfDiskError`. But the call has taken effect, on inputs that only the checkpoint has, so the actor would have to go back to its last one. That was not tried.
+**A reply then waited for ever**, if its program would have made room only on an error. A call to an `every_call` actor now raises `OutOfDiskError`, and is left
+out of any replay. The worker goes on with what the call did, which nothing can show until a later reply's checkpoint has been kept. The tests are
+`admitted/reply_waits_for_room_for_ever.py` and `refused_call_then_death.py`. An actor's spec has one more flag, which is a change of format.
+
+**Not taken.** Sending the actor back to its last checkpoint would lose what the call had taken from a device or a queue, with no death at all.
+
+**Still open.** A constructor's checkpoint still waits for room (`admitted/constructor_waits_for_room_for_ever.py`), as does that of an actor which saves only some replies.
+A constructor cannot be left out of a replay, and the other actor's next reply would show what a replay lacks. So only the actor's death could end the wait, and we keep the actor.

@@ -116,6 +116,7 @@ def for_actor(recipe: Recipe, options: Options, cls: type, concurrency: Concurre
         max_call_retries=max_call_retries,
         says_farewell=hasattr(cls, "__ray_shutdown__") or hasattr(cls, "__del__"),
         keeps_no_history=keeps_no_history(options),
+        saves_every_call=options.get("checkpoint") == "every_call",
     )
 
 

@@ -241,6 +241,7 @@ class Recipe:
         max_call_retries: int | None = None,
         says_farewell: bool = False,
         keeps_no_history: bool = False,
+        saves_every_call: bool = False,
     ) -> Recipe:
         """See `protocol::Extras`. Unless `is_paced` is None, submitting it gives an `ObjectRefGenerator`."""
 

@@ -23,6 +23,8 @@ pub struct Extras {
     /// An actor that has no history, no checkpoints and no finished calls. Any loss of its process, with or without its
     /// machine, uses up a restart, which runs only its constructor.
     pub keeps_no_history: bool,
+    /// An actor that sends a checkpoint with each reply.
+    pub saves_every_call: bool,
     /// A call that was cancelled before it could be sent. It only keeps its place in its caller's order.
     pub is_void: bool,
 }
@@ -62,8 +64,9 @@ pub struct Cancel {
 impl Extras {
     /// Whether results may be held back to share a write, at the risk that a crash is blamed on the wrong step.
     pub fn allows_haste(&self) -> bool {
-        let Extras { max_call_retries, says_farewell, .. } = *self;
-        *self == Extras { max_call_retries, says_farewell, ..Extras::default() } && max_call_retries != Some(0)
+        let Extras { max_call_retries, says_farewell, saves_every_call, .. } = *self;
+        *self == Extras { max_call_retries, says_farewell, saves_every_call, ..Extras::default() }
+            && max_call_retries != Some(0)
     }
 }
 

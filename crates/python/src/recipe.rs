@@ -76,7 +76,7 @@ impl Recipe {
 
     #[pyo3(signature = (
         *, manner=Vec::new(), is_paced=None, is_concurrent=false, max_restarts=None, max_call_retries=None,
-        says_farewell=false, keeps_no_history=false
+        says_farewell=false, keeps_no_history=false, saves_every_call=false
     ))]
     fn with_extras(
         &self,
@@ -87,6 +87,7 @@ impl Recipe {
         max_call_retries: Option<i64>,
         says_farewell: bool,
         keeps_no_history: bool,
+        saves_every_call: bool,
     ) -> Self {
         let (manner, stream) =
             (manner.into(), is_paced.map(|is_paced| if is_paced { Flow::Paced } else { Flow::Free }));
@@ -99,6 +100,7 @@ impl Recipe {
             max_call_retries,
             says_farewell,
             keeps_no_history,
+            saves_every_call,
             is_void: false,
         };
         Recipe(if extras == Extras::default() { self.0.clone() } else { self.0.with_extras(extras) })

@@ -1,4 +1,4 @@
-# Bug L5: open.
+# Bug L5: fixed.
 """The disks have no room for the checkpoint of an `every_call` actor. Its reply waits for room for as long as that
 lasts, so a program that would drop its refs on an error never does. It should raise `OutOfDiskError`, as others do."""
 

@@ -91,7 +91,7 @@ pub(super) struct Front {
 pub enum Progress {
     Open,
     Finished(Digest),
-    /// The call was cancelled or kept crashing its worker, so it failed and has no part in the actor's state.
+    /// The call was cancelled, kept crashing its worker or had no room for its checkpoint. It is never replayed.
     Skipped,
 }
 

@@ -529,12 +529,19 @@ impl Executor {
         self.pump(cx, ledger, keeper, id.job);
     }
 
-    /// The worker will not begin this step, because it is cancelled.
-    pub fn withdraw(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, task: TaskId) {
+    /// The worker will not begin this step, because it is cancelled. Or it has run it, and the reply meets a `refusal`.
+    pub fn withdraw(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        keeper: &mut Keeper,
+        task: TaskId,
+        refusal: Option<Failure>,
+    ) {
         let id = self.end_attempt(cx.now, ledger, task).step;
         self.hosts.entry(id.job).and_modify(|host| host.handle_finished(cx.now, id, Effort::default(), None));
         if let Some(step) = ledger.tables().step(id).filter(|step| step.progress == Progress::Open) {
-            let failure = Failure::Cancelled { function: step.spec.label.clone() };
+            let failure = refusal.unwrap_or_else(|| Failure::Cancelled { function: step.spec.label.clone() });
             ledger.commit(cx, Record::Skip { step: id, failure });
         }
         self.pump(cx, ledger, keeper, id.job);

@@ -1,6 +1,7 @@
 //! Keeps requests from filling the disks of a shard's copies. One that does not fit waits a moment for room, and is
 //! then refused: what it would have made is an error instead. A routine checkpoint that does not fit is left out.
-//! One that goes with a reply may be the only record of what the call did, so the reply waits for it.
+//! One that goes with a reply may be the only record of what the call did, so the reply waits for it. But if every
+//! reply has one, the call fails instead: nothing shows what it did until a later checkpoint has been kept.
 
 use upwell_protocol::session::{Op, PutKind, Request, Warning};
 use upwell_protocol::{Body, Duration, Failure, Kind, Need, SessionId, Time, Value};
@@ -20,7 +21,7 @@ pub(super) enum Ruling {
     /// Its values may have been replaced by the failure.
     Serve,
     Wait,
-    /// For a submission.
+    /// For a submission, or for a reply, whose call is then left out of any replay.
     Refuse(Failure),
 }
 
@@ -46,6 +47,8 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
         step.map_or(Asker::default(), |it| Asker { is_step: true, is_declared: it.deterministic, is_replaying });
     let actor = desk.executor.actor_on(session).and_then(|actor| tables.job(actor)).map(|job| job.spec());
     let driver = step.or(actor).map(|spec| spec.driver).or(caller.driver.then_some(caller.id));
+    let saves_every_call = actor.and_then(|spec| spec.extras.as_ref()).is_some_and(|it| it.saves_every_call);
+    let may_fail = saves_every_call && step.is_some_and(|it| matches!(it.kind, Kind::Call(_)) && !it.deterministic);
     let class = actor.map(|spec| spec.label.clone()).unwrap_or_default();
 
     let refusal = shortage_for_data(cx, desk, &request.op, asker);
@@ -60,11 +63,14 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
     desk.executor.give_up_fallbacks(cx, desk.ledger);
     // Such a checkpoint is tried again later, and holds up its actor's replies meanwhile.
     let is_routine = matches!(request.op, Op::Checkpoint { .. });
-    let is_passing = matches!(refusal, Some(Failure::OutOfDisk { node, .. }) if cx.disks.expects_relief(cx.view, node));
+    let shortage = refusal.as_ref().or(skip.as_ref());
+    let is_passing =
+        matches!(shortage, Some(Failure::OutOfDisk { node, .. }) if cx.disks.expects_relief(cx.view, *node));
     if !is_routine && (cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE || is_passing) {
         return Ruling::Wait;
     }
-    if let Some(failure) = skip.as_ref().filter(|_| !is_routine) {
+    let fails = skip.clone().filter(|_| !is_routine && may_fail);
+    if let Some(failure) = skip.as_ref().filter(|_| !is_routine && fails.is_none()) {
         if let Some(driver) = driver.filter(|_| !std::mem::replace(&mut caller.has_told_of_wait, true)) {
             let text = format!("A reply of {class} waits for its checkpoint, since {failure}.");
             desk.ledger.commit(cx, Record::Warn(driver, Warning { key: format!("waits for room:{class}"), text }));
@@ -74,7 +80,8 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
 
     let mut warnings = Vec::new();
     if let Some(failure) = skip {
-        let text = format!("A checkpoint of {class} was skipped, since {failure}. Its recovery would take longer.");
+        let cost = if fails.is_some() { "The call raises OutOfDiskError" } else { "Its recovery would take longer" };
+        let text = format!("A checkpoint of {class} was skipped, since {failure}. {cost}.");
         warnings.push(Warning { key: format!("no room:{class}"), text });
         let blob = state_of(&mut request.op).and_then(Option::take).and_then(|state| state.blob().copied());
         blob.into_iter().for_each(|blob| desk.keeper.let_go(desk.ledger, blob.id));
@@ -87,6 +94,11 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
     }
     for (driver, warning) in driver.into_iter().cycle().zip(warnings) {
         desk.ledger.commit(cx, Record::Warn(driver, warning));
+    }
+    if let (Some(failure), Op::Finish(finish)) = (fails, &mut request.op) {
+        let blobs = finish.results.drain(..).filter_map(|result| Some(result.blob()?.id));
+        blobs.for_each(|blob| desk.keeper.let_go(desk.ledger, blob));
+        return Ruling::Refuse(failure);
     }
     refusal.map_or(Ruling::Serve, |failure| refuse(desk, request, asker, failure))
 }

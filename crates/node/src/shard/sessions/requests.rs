@@ -54,7 +54,8 @@ pub(super) fn is_repeat(tables: &Tables, driver: CallerId, request: &Request) ->
 }
 
 impl Desk<'_> {
-    /// Every blob in the request is safe to name by now. With a `refusal`, it is a submission that must not run.
+    /// Every blob in the request is safe to name by now. With a `refusal`, it is a submission that must not run,
+    /// or a reply that must not be given.
     pub fn serve(
         &mut self,
         cx: &mut Context,
@@ -109,6 +110,9 @@ impl Desk<'_> {
                         |by, _| Record::Refuse { by, spec: spec.without_arguments().into(), failure: failure.clone() };
                     self.make(cx, asker, spec.id, question, refuse);
                     self.tell_of_refusal(asker, spec.id, failure);
+                }
+                (Op::Finish(_), failure @ Some(_)) if let Some(task) = asker.reader.task => {
+                    self.executor.withdraw(cx, self.ledger, self.keeper, task, failure);
                 }
                 (op, _) => self.carry_out(cx, asker, lease, op),
             }
@@ -242,7 +246,7 @@ impl Desk<'_> {
             }
             Op::Withdraw => {
                 if let Some(task) = reader.task {
-                    self.executor.withdraw(cx, self.ledger, self.keeper, task);
+                    self.executor.withdraw(cx, self.ledger, self.keeper, task, None);
                 }
             }
             Op::Turns(piece) => {

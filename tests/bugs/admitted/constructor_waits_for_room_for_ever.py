@@ -1,0 +1,27 @@
+# Bug L5: open.
+"""The disks have no room for the first checkpoint of an `every_call` actor. Its calls wait for room for as long as that
+lasts, so a program that would drop its refs on an error never does. They should raise `OutOfDiskError`."""
+
+from _tools import *
+
+
+@ray.remote(checkpoint="every_call")
+class Camera:
+    def __init__(self, size):
+        with ray.unrecorded():
+            self.frames = os.urandom(size)
+
+    def read(self):
+        return "read"
+
+
+def main():
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "none", DIR], check=True)
+    start()
+    ref = Camera.remote(1_000 if CONTROL else 60_000_000).read.remote()
+    got = answer(ref) if ray.wait([ref], timeout=8)[0] else "no answer in 8 s"
+    subprocess.run(["umount", "--lazy", DIR], check=True)
+    return got != "read" and differs(got, "OutOfDiskError")
+
+
+run(main)
