@@ -10,9 +10,10 @@ once its library's call has returned. One that waits in a library still lets the
 From then on it hands over every 5 ms. While each of its slices was 0.1 s, 200 small calls beside it took 21 s. They now take 2.
 
 A call in a long loop of plain Python was at first set free with no place, since a replay finds a place by tracing. An actor whose other calls reported that one's progress died in its replay.
-It is now treated like any other, and its replay is [several times slower](R24-slow-search-for-a-preemption.md) for that.
+It is now treated like any other, and its replay is [several times slower](R24-slow-search-for-a-preemption.md) for that. So is one that waits twice at one place, as a loop of commands does.
+Eight calls at once that each wait a hundred times in C for a millisecond now take twice as long, and their recovery five times, in one run.
 
-**Tests.** `hogwild_server_dies.py`, `hogwild_server_on_two_cores_dies.py`, `long_call_starves_the_others.py` and `watched_loop_of_python_dies.py`.
+**Tests.** `hogwild_server_dies.py`, `hogwild_server_on_two_cores_dies.py`, `long_call_starves_the_others.py`, `watched_loop_of_python_dies.py` and `watched_loop_of_commands_dies.py`.
 
 **Cost.** An actor's threaded calls no longer compute side by side. In `python -m benchmarks.overlap`, four threads with NumPy on 200,000 numbers fell from 790 calls a second to 360, and
 on 20,000 they lost nothing. Each figure is of one run on a busy machine. An executor's threads, and an actor with `recovery="restart"`, still use all of their cores.
@@ -20,6 +21,6 @@ on 20,000 they lost nothing. Each figure is of one run on a busy machine. An exe
 ## Still open
 
 The threads of an executor still race (`hogwild_executor_dies.py`). The same rule cured that, and was left out: it cost two thirds of their rate, and an async actor's loop would wait for the very work that it had sent away.
-Calls race too if one library call lasts over a second, or once they have waited in a library twice at one place. Others must be let in by then, and a race cannot be recorded. Take a lock.
+Calls race too if one library call lasts over a second. Others must be let in by then, and a race cannot be recorded. Take a lock.
 
 The rule for executors also breaks programs that meet no failure. While four threads hashed, an async actor's `wait_for` of 0.1 s of sleeps missed its timeout of one second, and so did a plain actor's quick `status` call.

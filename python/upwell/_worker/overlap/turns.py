@@ -39,7 +39,7 @@ _MAX_LIBRARY_CALL_S = 1.0
 _FAIRNESS_S = 0.002
 # In the engine's own code or the standard library's waiting code it is about to come to one, or to end.
 _BUSY_SLICE_S = 0.05
-# A pooled strand that is preempted this often between two points, or twice at one place, runs freely until the next.
+# An executor's job that is preempted this often between two points, or twice at one place, runs freely until the next.
 _MAX_POOLED_PREEMPTIONS = 8
 # A replay looks for the place of a preemption for this long, plus a multiple of the time that the first run took.
 _SEARCH_S = 2.0
@@ -293,7 +293,8 @@ class Turns:
         if holder.is_pinned or held_s < (_POOLED_SLICE_S if holder.is_pooled or len(self._queue) > 1 else _SLICE_S):
             return
         computed_s = None
-        if self.is_recorded and holder.is_pooled and not holder.thread and not holder.preempted_at:
+        is_call = self.is_recorded and holder.is_pooled and not holder.thread
+        if is_call and None not in holder.preempted_at:
             computed_s = self._activity.computed_s(holder.native_id, (self._taken, holder.point))
         slice_s = _MAX_LIBRARY_CALL_S if holder.must_yield else _SLICE_S if holder.is_long else _COMPUTING_SLICE_S
         if computed_s is not None and computed_s < slice_s:
@@ -310,7 +311,7 @@ class Turns:
         position = position_of(frames) if frames else None
         places = holder.preempted_at
         is_free = not position or (
-            holder.is_pooled and (position[:3] in places or len(places) >= _MAX_POOLED_PREEMPTIONS)
+            holder.is_pooled and not is_call and (position[:3] in places or len(places) >= _MAX_POOLED_PREEMPTIONS)
         )
         if not is_free:
             holder.trap.set(frames[0])
@@ -323,7 +324,8 @@ class Turns:
         if position and computed_s is not None:
             holder.must_yield = holder.is_long = True
         else:
-            places.append(position and position[:3])
+            if (place := position and position[:3]) not in places:
+                places.append(place)
             self._preempt(holder)
 
     def set_free(self, strand: Strand) -> None:
