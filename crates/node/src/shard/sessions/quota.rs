@@ -51,6 +51,22 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
     let may_fail = saves_every_call && step.is_some_and(|it| matches!(it.kind, Kind::Call(_)) && !it.deterministic);
     let class = actor.map(|spec| spec.label.clone()).unwrap_or_default();
 
+    // What has been read cannot be refused, so it waits rather than take the reserve.
+    if let Op::Inputs { piece, .. } = &request.op
+        && piece.len() as u64 > TRIFLE_BYTES
+        && let Some(failure) = cx.disks.shortage(cx.view, desk.ledger.shard, piece.len() as u64, Need::Upkeep)
+    {
+        if caller.short_since.is_none() {
+            desk.ledger.snapshots.want_room(cx.now);
+        }
+        let has_waited = cx.now >= *caller.short_since.get_or_insert(cx.now) + PATIENCE;
+        if let Some(driver) = driver.filter(|_| has_waited && !std::mem::replace(&mut caller.has_told_of_wait, true)) {
+            let text = format!("A task or call waits to record what it has read, since {failure}.");
+            desk.ledger.commit(cx, Record::Warn(driver, Warning { key: "no room for inputs".into(), text }));
+        }
+        return Ruling::Wait;
+    }
+
     let refusal = shortage_for_data(cx, desk, &request.op, asker);
     let skip = state_of(&mut request.op).and_then(|state| shortage_for(cx, desk, state.as_ref()?, Need::Upkeep));
     if refusal.is_none() && skip.is_none() {
@@ -111,6 +127,7 @@ fn size_bytes(op: &Op) -> u64 {
     match op {
         Op::Submit { spec, .. } => spec.args.len() as u64,
         Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => bytes_of(value),
+        Op::Inputs { piece, .. } => piece.len() as u64,
         Op::Yield(yielded) => yielded.item.as_ref().map_or(0, bytes_of),
         Op::Finish(finish) => {
             finish.results.iter().chain(&finish.checkpoint).map(bytes_of).fold(0, u64::saturating_add)
