@@ -111,6 +111,7 @@ class Loops(Overlap):
 
         def end(outcome: Outcome) -> None:
             del self._tasks[call.id]
+            loop.mailbox.end_call(call.id)
             self._end(call, outcome)
             self._cancellable.pop(call.id, None)
             loop.strand.go_on()
@@ -131,6 +132,7 @@ class Loops(Overlap):
             self._tasks[call.id] = loop.begin(serve(), call)
             self._tasks[call.id].add_done_callback(check)
 
+        loop.mailbox.expect_call(call.id, was_answered=call.run.finished)
         loop.post_call(call.id, begin)
         self._cancellable[call.id] = loop  # Only now, since its cancellation must not overtake it.
         if call.is_over:

@@ -24,6 +24,8 @@ from upwell._worker.patience import WakingClock
 _ROUND_S = 0.01
 _MAX_CALLS_A_ROUND = 32
 _REPLAY_TICK_S = 0.1
+_ORDER_PATIENCE_S = 30.0
+"""For a replayed call to end, since one that has gone another way may never."""
 
 Events = list[tuple[selectors.SelectorKey, int]]
 
@@ -45,6 +47,11 @@ class Mailbox(selectors.DefaultSelector):
         """Of the files that are watched, by their descriptors. The loop's own alarm is the first."""
         self._quota, self._round_began = 1, 0.0
         self._is_awaited = False
+        self._running: set[Hashable] = set()
+        self._was_answered: dict[Hashable, bool] = {}
+        """Of each call that has not ended."""
+        self._answered_running: set[Hashable] = set()
+        self._held_for: WakingClock | None = None
 
     def __bool__(self) -> bool:
         return bool(self._calls or self._callbacks or self.connections.open or len(self.get_map()) > 1)
@@ -53,6 +60,34 @@ class Mailbox(selectors.DefaultSelector):
         """Returns whether the loop must be woken."""
         self._calls[name] = handle
         return self._tell()
+
+    def expect_call(self, step: bytes, *, was_answered: bool) -> None:
+        self._was_answered[step] = was_answered
+
+    def end_call(self, step: bytes) -> None:
+        self._running.remove(step)
+        self._answered_running.discard(step)
+        del self._was_answered[step]
+
+    def _take_call(self, name: Hashable) -> asyncio.Handle:
+        if name in self._was_answered:
+            self._running.add(name)
+            if self._was_answered[name]:
+                self._answered_running.add(name)
+        return self._calls.pop(name)
+
+    def _next_call(self) -> Hashable | None:
+        """Even a replay that has gone another way begins no call ahead of the end of one that it had come after."""
+        name = next(itertools.chain(self._calls), None)  # In one step, since other threads add to them.
+        if name in self._was_answered and self._answered_running:
+            beside = self._strand.turns.script.beside.get(name)
+            if len(self._running) > beside if beside is not None else not self._was_answered[name]:
+                self._held_for = self._held_for or WakingClock()
+                if self._held_for.elapsed_s() < _ORDER_PATIENCE_S:
+                    return None
+                self._answered_running.clear()
+        self._held_for = None
+        return name
 
     def post_callback(self, name: Hashable, handle: asyncio.Handle, awaited_since: float) -> bool:
         self._callbacks[name] = handle, awaited_since
@@ -83,7 +118,8 @@ class Mailbox(selectors.DefaultSelector):
         self.connections.end_round(is_last=timeout != 0)
         if timeout != 0 and not strand.part.turns and not strand.part.readings:
             self.is_idle = True
-            if not self._calls and not self._callbacks and not self.connections.news:
+            if not self._next_call() and not self._callbacks and not self.connections.news:
+                timeout = min(timeout or _REPLAY_TICK_S, _REPLAY_TICK_S) if self._held_for else timeout
                 events = strand.step_out(functools.partial(super().select, timeout))
             self.is_idle = False
         if events is None:
@@ -108,17 +144,22 @@ class Mailbox(selectors.DefaultSelector):
             names.append(name)
             awaited_since = min(awaited_since, since)
             self._deliver(handle)
-        for _ in range(min(len(self._calls), self._quota)):
-            name, handle = self._calls.popitem(last=False)
+        running = len(self._running)
+        for name in itertools.islice(iter(self._next_call, None), min(len(self._calls), self._quota)):
             names.append(name)
-            self._deliver(handle)
+            self._deliver(self._take_call(name))
         ready = [(self._numbers[key.fd], mask) for key, mask in events if self._numbers[key.fd]]
         script = self._strand.turns.script
-        mail = names, ready, script.now() - awaited_since
+        mail = names, ready, script.now() - awaited_since, running
         news = self.connections.take_in() if self.connections.news else None
         script.record(MAIL, self._strand.name, self._strand.point, (*mail, news) if news else mail)
 
-    def _repeat(self, names: list[Hashable], ready: list[tuple[int, int]], waited_s: float, news: Any = ()) -> Events:
+    def _repeat(
+        self, names: list[Hashable], ready: list[tuple[int, int]], waited_s: float, running: int, news: Any = ()
+    ) -> Events:
+        if len(self._running) > running and any(type(name) is bytes for name in names):
+            self._strand.turns.go_another_way()
+            return []
         clock, patience_s = WakingClock(), PATIENCE_S + 2 * waited_s
         self._is_awaited = True
         for name in names:
@@ -128,7 +169,7 @@ class Mailbox(selectors.DefaultSelector):
                 if not is_sure and self._gives_up(clock, patience_s, "awaited something that never came"):
                     return []
                 self._strand.doze(_REPLAY_TICK_S)
-            self._deliver(self._calls.pop(name) if name in self._calls else self._callbacks.pop(name)[0])
+            self._deliver(self._take_call(name) if name in self._calls else self._callbacks.pop(name)[0])
         self._is_awaited = False
         if news and not self.connections.repeat(news):
             self._strand.turns.diverge(self._strand, "had received something that was not recorded")

@@ -68,6 +68,8 @@ class Script:
         """Those of earlier runs that are still to be repeated."""
         self.parts: dict[bytes, Part] = collections.defaultdict(Part)
         self.mail: set[Any] = set()
+        self.beside: dict[Any, int] = {}
+        """For each call of an async actor, at most how many others were running as it first began."""
         self._lanes: dict[bytes, Lane] = {}
         self.owed: collections.Counter[Lane] = collections.Counter()
         """How many calls have yet to come for each."""
@@ -80,6 +82,10 @@ class Script:
         skipped = {step for order in past for step in order.skipped}
         entries: list[Entry] = []
         for entry in _entries(past):
+            if entry.kind == MAIL:
+                calls = (name for name in entry.detail[0] if type(name) is bytes)
+                for count, name in enumerate(calls, entry.detail[3]):
+                    self.beside.setdefault(name, count)
             if entry.kind == _RESTART:
                 del entries[entry.detail :]
                 self.has_gaps = True
