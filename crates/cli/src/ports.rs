@@ -6,6 +6,8 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self as unix, UnixDatagram};
 use std::{fs, ops::Range, ops::RangeInclusive};
 
+use rustix::net::{Shutdown, shutdown};
+
 use crate::error::Error;
 
 /// Where a node that is run by hand starts looking.
@@ -23,7 +25,12 @@ pub struct Claim {
 fn claim(ip: IpAddr, port: u16) -> Option<Claim> {
     let name = UnixDatagram::bind_addr(&unix::SocketAddr::from_abstract_name(format!("upwell-port-{port}")).ok()?);
     let claim = Claim { endpoint: SocketAddr::new(ip, port), _name: name.ok()? };
-    TcpListener::bind(claim.endpoint).is_ok().then_some(claim)
+    TcpListener::bind(claim.endpoint).is_ok_and(release).then_some(claim)
+}
+
+/// To close it is not enough: a child that another thread is starting has a copy until its `exec`.
+fn release(probe: TcpListener) -> bool {
+    shutdown(probe, Shutdown::Both).is_ok()
 }
 
 pub fn for_lone_node(ip: IpAddr) -> Result<Claim, Error> {
@@ -59,5 +66,14 @@ mod tests {
         let endpoint = claims[0].endpoint;
         assert!(claim(endpoint.ip(), endpoint.port()).is_none());
         TcpListener::bind(endpoint).unwrap();
+    }
+
+    #[test]
+    fn a_claimed_port_is_free_though_a_child_has_a_copy_of_the_probe() {
+        let claims = for_local_cluster(1).unwrap();
+        let probe = TcpListener::bind(claims[0].endpoint).unwrap();
+        let _inherited = probe.try_clone().unwrap();
+        assert!(release(probe));
+        TcpListener::bind(claims[0].endpoint).unwrap();
     }
 }
