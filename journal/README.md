@@ -89,6 +89,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C17](bugs/C17-get-ignores-its-timeout.md): `get(timeout=)` ignored its timeout once the value counted as ready.
 - [C18](bugs/C18-abort-at-exit.md): the driver died of SIGABRT as it exited.
 - [C19](bugs/C19-a-tasks-actors-outlive-their-program.md): actors that a task made outlived their program.
+- [C50](bugs/C50-replay-frees-an-actor.md): a replay freed an actor that its task could still reach.
 - [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work. **Still open, in whole or in part.**
 - [F2](bugs/F2-imitations.md): the imitations lost writes and removed files.
 - [F3](bugs/F3-own-changes.md): a re-run met its own changes. **Still open, in whole or in part.**
@@ -113,6 +114,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F33](bugs/F33-generated-code.md): a replay ran the last version of a file of code in place of each earlier one.
 - [F34](bugs/F34-joined-process.md): a `multiprocessing.Process` that had ended is run again. **Still open, in whole or in part.**
 - [F35](bugs/F35-response-across-calls.md): a response by httpx that is streamed across calls is asked for again. **Still open, in whole or in part.**
+- [F50](bugs/F50-client-with-two-connections.md): a replay emptied a file that had been stored by FTP.
+- [F51](bugs/F51-polled-socket.md): a task that had used Redis failed in its replay.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -147,6 +150,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K22](bugs/K22-new-pid-taken-for-a-fork.md): numexpr gave wrong sums in a restored actor.
 - [K23](bugs/K23-listener-logs-twice.md): a replay wrote a `QueueListener`'s log again.
 - [K40](bugs/K40-private-node-pickles.md): a private node saved every actor by pickles.
+- [K50](bugs/K50-transport-unlike-asyncios.md): an async actor's transport lost data with no failure.
+- [K51](bugs/K51-replay-reorders-async-calls.md): an async actor's replay ran its calls out of order.
+- [K54](bugs/K54-restore-undoes-anothers-writes.md): a restore undid what another process had written. **Still open, in whole or in part.**
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
@@ -165,13 +171,14 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O8](bugs/O8-drill-exact.md): the drill said "exact" of what it never compared.
 - [O9](bugs/O9-submitted-tune.md): a submitted Tune run ended when one node died. **Still open, in whole or in part.**
 - [O10](bugs/O10-drain-while-needed.md): a draining node exited just when it was needed.
-- [O11](bugs/O11-script-os-exit.md): a submitted script that ended with `os._exit(0)` was run four times, and failed.
+- [O11](bugs/O11-script-os-exit.md): a submitted script that ended with `os._exit(0)` was run four times, and failed. **Still open, in whole or in part.**
 - [O12](bugs/O12-slurm-restart.md): under Slurm a node that died was never started again.
 - [O13](bugs/O13-down-on-backup.md): `upwell down` on a backup ended the original.
 - [O14](bugs/O14-sized-init.md): `init(num_cpus=2)` passed over the running cluster without a word.
 - [O15](bugs/O15-stop-ends-service.md): `upwell stop JOB` ended the actors of a detached actor.
-- [O16](bugs/O16-output-of-a-crash.md): a submitted script that crashed lost its last output.
+- [O16](bugs/O16-output-of-a-crash.md): a submitted script that crashed lost its last output. **Still open, in whole or in part.**
 - [O17](bugs/O17-script-ends-by-signal.md): a submitted script that sent itself SIGTERM was run again.
+- [O18](bugs/O18-probe-keeps-the-port.md): the probe of a free port could keep it.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
 - [R3](bugs/R3-result-of-another-call.md): a re-run was silently given the result of a different call.
@@ -190,7 +197,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R24](bugs/R24-slow-search-for-a-preemption.md): a loop of plain Python took 200 times as long in a replay.
 - [R40](bugs/R40-other-pythons.md): what was right on Python 3.11 was wrong on others.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
-- [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
+- [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard. **Still open, in whole or in part.**
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**
 - [S4](bugs/S4-anothers-folder.md): a node took over the folder of another user, or of another cluster.
 - [S5](bugs/S5-long-records.md): a task with 10,000 results of 30 kB stopped its shard for good.
@@ -204,6 +211,12 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S13](bugs/S13-dropped-small-values.md): dropping small values freed no room.
 - [S14](bugs/S14-very-many-refs.md): a wait for three million refs, or their release, got node after node declared dead.
 - [S15](bugs/S15-init-meets-a-restart.md): `init()` failed if its node began another life at that moment.
+- [S20](bugs/S20-nobody-said-what-to-run.md): a cluster waited for a voter, and only its logs said so.
+- [S21](bugs/S21-watermarks-cleaned-away.md): a node whose `/dev/shm` had been cleaned kept no watermarks for the rest of its life.
+- [S22](bugs/S22-watermarks-in-a-disk-image.md): watermarks came back with an old image, and vouched for it.
+- [S23](bugs/S23-lone-node-waits-for-strangers.md): a cluster of one waited for ever for the nodes of another.
+- [S24](bugs/S24-moved-folders-come-back.md): the old folders of most voters, on machines that stayed up, go on without the rest. **Still open, in whole or in part.**
+- [S25](bugs/S25-inputs-fill-the-disk.md): recorded inputs filled the disks, and every node stopped. **Still open, in whole or in part.**
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.
 - [U3](bugs/U3-monotonic-clocks-disagree.md): after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs. **Still open, in whole or in part.**
