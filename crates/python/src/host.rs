@@ -57,18 +57,21 @@ impl Host for Interpreter<'_> {
 }
 
 /// The function and the line of each frame, as far as the worker's own, by which it ran the user's code.
+///
+/// Those of the worker that lie above these do not count, since only some processes have a wrapper around a submission.
 fn users_stack(py: Python) -> PyResult<u64> {
     // SAFETY: the thread is attached, and the frame is borrowed or null.
     let mut next = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) };
     let mut stack = Site(0);
     while let Some(frame) = next.filter(|frame| !frame.is_none()) {
         let module = frame.getattr(intern!(py, "f_globals"))?.get_item(intern!(py, "__name__"));
-        if module.is_ok_and(|name| name.extract::<&str>().is_ok_and(|name| name.starts_with("upwell._worker"))) {
+        if !module.is_ok_and(|name| name.extract::<&str>().is_ok_and(|name| name.starts_with("upwell._worker"))) {
+            let function = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_name"))?;
+            let line: Option<i64> = frame.getattr(intern!(py, "f_lineno"))?.extract()?;
+            stack = Site::of(&(stack, function.extract::<&str>()?, line));
+        } else if stack != Site(0) {
             break;
         }
-        let function = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_name"))?;
-        let line: Option<i64> = frame.getattr(intern!(py, "f_lineno"))?.extract()?;
-        stack = Site::of(&(stack, function.extract::<&str>()?, line));
         next = Some(frame.getattr(intern!(py, "f_back"))?);
     }
     Ok(stack.0)
