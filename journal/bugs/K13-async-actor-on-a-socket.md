@@ -19,3 +19,5 @@ An open conversation whose answers differ the second time raises `ConnectionRese
 
 These are not recorded, so a replay talks again, and is ended if it differs: a server in the actor, a connection to the actor's own child, datagrams, `loop.sock_recv`, a thread's blocking socket, and what is
 received beyond 64 MB between two checkpoints. The actor is warned. TLS that a library does by itself above the transport, as anyio's, has other keys in a replay.
+
+`tests/bugs/checkpoints/async_actor_asks_by_datagrams.py` shows it for datagrams.

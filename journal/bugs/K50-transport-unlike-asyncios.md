@@ -11,3 +11,10 @@ A buffer is filled once for each look at whether reading is paused. A reset wait
 **Test.** `tests/bugs/checkpoints/async_actors_transport_loses_data.py`.
 
 **Cost.** The loop waits for a hop to the other thread and back for each 64 kB that it writes. It had a pause and a round of the loop there before.
+
+## Still open
+
+The real socket is closed as soon as the other thread sees a reset, before the actor's loop has heard of it. So `setsockopt` then raises `EBADF`, where plain Python's succeeds:
+`tests/bugs/checkpoints/async_actor_sets_an_option_after_a_reset.py`.
+
+An async actor gets no image while it holds a connection open, unless that is an idle HTTP one. So its log grows for as long as it does.

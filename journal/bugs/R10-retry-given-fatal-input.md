@@ -25,5 +25,6 @@ file as it is, and all else as it was. That is free until it changes anything, a
 
 Still open: a step that has no such marker forgets all or nothing, as in [F3](F3-own-changes.md), and an overlapping call only what it read after its last call.
 And a savepoint whose history was too large to keep cannot be gone back from.
+`tests/bugs/retries/task_counts_its_attempts_in_a_folder.py` shows the first.
 
 **Cost.** Up to four more attempts for each retry. `Op::Inputs`, `Reply::Replay` and a step have new flags.
