@@ -150,8 +150,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K22](bugs/K22-new-pid-taken-for-a-fork.md): numexpr gave wrong sums in a restored actor.
 - [K23](bugs/K23-listener-logs-twice.md): a replay wrote a `QueueListener`'s log again.
 - [K40](bugs/K40-private-node-pickles.md): a private node saved every actor by pickles.
-- [K50](bugs/K50-transport-unlike-asyncios.md): an async actor's transport lost data with no failure.
-- [K51](bugs/K51-replay-reorders-async-calls.md): an async actor's replay ran its calls out of order.
+- [K50](bugs/K50-transport-unlike-asyncios.md): an async actor's transport lost data with no failure. **Still open, in whole or in part.**
+- [K51](bugs/K51-replay-reorders-async-calls.md): an async actor's replay ran its calls out of order. **Still open, in whole or in part.**
 - [K54](bugs/K54-restore-undoes-anothers-writes.md): a restore undid what another process had written. **Still open, in whole or in part.**
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
@@ -196,6 +196,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R23](bugs/R23-forked-childs-entropy.md): an actor that talked to a forked child did not come back.
 - [R24](bugs/R24-slow-search-for-a-preemption.md): a loop of plain Python took 200 times as long in a replay.
 - [R40](bugs/R40-other-pythons.md): what was right on Python 3.11 was wrong on others.
+- [R50](bugs/R50-call-site-differs-between-workers.md): a re-run applied its calls twice if only one of its workers had ever mapped a file.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard. **Still open, in whole or in part.**
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**
