@@ -22,8 +22,24 @@ python -m benchmarks.training --seconds 15 --seed 1 [--declared | --kill other]
 The shares of each fix were not measured apart. Declared code has lost [exclusive sessions](bugs/R7-lapsed-session.md) and [kept children](bugs/C5-one-task-to-a-process.md).
 Images, which are now the default checkpoint, are larger and so rarer than pickles were, which makes a replay longer.
 
+A second batch of fixes ends at `aa5c0d5`. It was measured in the same way, on another machine, so compare within each table.
+
+| | `d39d859` | `aa5c0d5` |
+|---|---|---|
+| Ordinary code: useful utilisation | 53.4% (51.9–57.2) | 51.3% (46.1–51.4) |
+| Task p99, ms | 8.1 (8.1–8.7) | 8.1 (8.0–10.3) |
+| Actor call p99, ms | 9.1 (8.4–9.2) | 10.5 (10.5–12.3) |
+| Declared code: useful utilisation | 72.4% (71.8–72.8) | 55.5% (52.4–56.4) |
+| Task p99, ms | 5.2 (4.6–5.8) | 6.4 (6.2–6.7) |
+| Actor call p99, ms | 5.6 (4.6–6.6) | 9.8 (9.2–10.5) |
+| Ordinary code, when a node dies: work lost, s | 0.11 (0.10–0.12) | 0.16 (0.14–0.18) |
+| The longest that a simulator stood still, s | 1.8 (1.3–2.0) | 5.7 (5.6–5.8) |
+
 Costs that this job does not show:
 
+- [A threaded actor's calls](bugs/L6-hogwild.md) no longer compute in parallel.
+- [An async actor's round trip on a socket](bugs/K13-async-actor-on-a-socket.md) takes about 290 µs, where plain asyncio takes 50.
+- After a power cut, [a machine that stays away](bugs/S6-machine-never-returns.md) is waited for until `upwell forget`.
 - On links of 100 Mbit/s a death stalled a simulator for 11.7 and 15 s or more in declared code, and for 11.7 and 14.5 s in ordinary code, where it was 5 to 6 s. The machine's load was 40 to 140,
   and all twelve runs, with and without the cap and the death, ended right. Images keep to a fifth of a link, so a node sends one about every 8 s, and its twenty simulators would take minutes to have one each.
   At the death in another run, 77 of 85 actors had none. So the dead node's were replayed from their constructors, on three cores that were already full. The link has no more to give: under the cap
