@@ -5,18 +5,26 @@ So it was, however long ago, if a library had unlocked its file and kept it open
 
 **Cause.** Every change since the image was taken for an unanswered call's.
 
-**Fix.** In `_worker/snapshots/locked_files.py`.
+**A first fix** noted how each reply had left the file. That told nothing if the actor died in a call or had threads, if the file had been replaced by a rename, or if the file system had no extended attributes.
 
+**Fix.** A file is put back only if every change since the image is accounted for as the actor's own.
+
+- Once an actor has such a file, the C library's `write`, `ftruncate`, `rename` and six others jump to `crates/python/src/claims`. Before and after each change to the file or a journal, that notes their sizes and dates in a
+  *claim*: an extended attribute, or else a hidden file beside it.
+- If it finds them otherwise than it left them, the claim's *tenure* ends. An image holds the tenure in which it was taken.
+- A restore that finds another tenure, no claim, or a change that the claim lacks, leaves the file alone. It ends the actor, unless the file is the same as the image's.
+- A write that the death cut short is known by its length and date, and by nobody's having read the file since. Writes through a map are not seen, so there another process is known by having read the file, or lengthened it.
 - To let go of a lock is a change. An image follows it, with the reply or within a long call, and holds the file as one that is shared.
-- A file that would be put back has a *claim*, in an extended attribute. It names the actor, and once that has replied or let go, the sizes and times with which it left the file.
-  A restore that finds another claim, or another state, leaves the file alone and ends the actor. DuckDB's memory would not match the file, so to go on would damage it.
 
-**Tests.** `library_unlocks_its_file.py` and `locked_file_is_written_after_a_death.py`. By hand, DuckDB stayed exact through a frozen node, a drain, and twenty kills at random moments.
+**Tests.** `locked_file_is_written_after_a_cut.py`, `locked_file_is_written_after_a_death.py` and `library_unlocks_its_file.py`. By hand, DuckDB, h5py and a mapped file were exact through 86 kills at random moments of their writing,
+26 of them in actors with threads. No network file system was tried.
 
-**Cost.** Two attributes are set for each call of such an actor. Not measured. A library whose own thread writes between calls is taken for another process.
+**Cost.** Each write to such a file makes some twenty more system calls, and each other write of that actor one to five. If a library writes by a bare system call, its actor is ended when it dies with such a write
+not yet in an image. Dates can deceive: a write that keeps the length and comes within their grain, or one to a mapped file by a process that has not read it, is still undone. So the copy is still kept.
 
 ## Still open
 
-Nothing tells who wrote last if the actor died in a call, or has threads and still held its lock, or if the file system has no attributes. The other's writes are then undone, with a warning and a copy:
-`locked_file_is_written_after_a_cut.py`. That includes a call that closes the file, waits for a task that writes to it, and dies. A heartbeat on the file would not do, since a process that
-waits for the lock writes within milliseconds of the death. Only a record of every native write would.
+The other process's writes stay, but the actor is ended: `lender_dies_before_its_image.py`. If it still held the lock, nothing can be right. Its library's memory describes the file without those writes, so to go on
+with the file would damage it, and only the library could merge the two.
+
+If it had let go, and died before an image could follow, a replay on a private copy would serve. That was not tried: DuckDB removes its journal by name as it closes, which would by then be the other's.

@@ -885,6 +885,18 @@ def capture_image(
     The caller takes the locks of `locked_fds` again, and answers for what the mappings of `updated_files` then show.
     """
 
+def claim_file(path: str, *, is_mapped: bool = False, tenure: int | None = None) -> int:
+    """Has each change that this process makes to the file or its journals noted on the file. Returns the tenure.
+
+    A new one begins whenever something else has changed them, unless one is given.
+    """
+
+def keep_claims(paths: list[str]) -> None:
+    """Changes to any others are no longer noted."""
+
+def has_only_changes_of(path: str, tenure: int) -> bool:
+    """Whether the file and its journals are empty, or as the process that had this tenure left them."""
+
 def birth_ns(fd: int) -> int | None: ...
 def image_index(image: Buffer) -> Written: ...
 def image_lacks(requirements: bytes) -> list[str]:

@@ -3,6 +3,7 @@
 mod batch;
 mod caller;
 mod capturer;
+mod claims;
 mod host;
 mod images;
 mod inputs;
@@ -40,6 +41,7 @@ mod _native {
         batch::Batch,
         caller::Caller,
         capturer::{Capturer, Holdings},
+        claims::{claim_file, has_only_changes_of, keep_claims},
         host::{SessionLost, ShardQuarantinedError},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{

@@ -157,8 +157,6 @@ class Worker:
         self._output.finish_lines()
 
     def finish_call(self, outcome: Outcome, checkpoint: Outgoing | None = None) -> None:
-        if self.snapshots.locked_files.claimed:
-            self.snapshots.locked_files.end_call(is_at_rest=False)
         self._output.finish_lines()
         self._orders.finish(outcome[0], checkpoint, outcome[1])
 
@@ -189,8 +187,6 @@ class Worker:
                     function = process.actor.method(label)
                     if maps.paths:
                         maps.begin_call()
-                    if self.snapshots.locked_files.claimed:
-                        self.snapshots.locked_files.begin_call()
                     if process.actor.midway is not None:
                         function, args = process.actor.go_on, pickle.dumps((label,))
                 if "torch" in sys.modules:
@@ -241,14 +237,12 @@ class Worker:
                 is_due = actor.watch.is_due()
             locked = self.snapshots.locked_files
             if locked.files and not is_due:
-                is_due = (locked.has_changed() or bool(locked.released())) and actor.has_images_with_replies()
+                is_due = (locked.has_changed() or locked.has_let_go()) and actor.has_images_with_replies()
             if _is_worth_a_look():
                 is_due = is_due or (locked.has_others() and actor.has_images_with_replies())
                 checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
             if is_due and not run.finished:
                 checkpoint = actor.save_for_reply()
-            if locked.claimed:
-                locked.end_call(is_at_rest=actor.background is None)
         else:
             randomness.end_task()
             if self.snapshots.is_in_use:

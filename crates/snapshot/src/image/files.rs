@@ -154,7 +154,9 @@ impl NeededFile {
     pub fn open(&self, spares: Option<Spares>, boot: Digest) -> Result<OpenedFile, String> {
         let path = self.path.display();
         if self.purpose == Purpose::Updated {
-            let file = File::options().read(true).write(true).open(&self.path);
+            // A later date of reading would be taken for another process's. Only the file's owner may leave none.
+            let open = |flags| File::options().read(true).write(true).custom_flags(flags).open(&self.path);
+            let file = open(libc::O_NOATIME).or_else(|_| open(0));
             return file
                 .map(|file| OpenedFile { file, stands_in_for: None })
                 .map_err(|it| format!("the file {path}: {it}"));

@@ -4,15 +4,14 @@ Nothing records what it does to them, so an actor has an image with each reply t
 takes the locks again. An exclusive lock has kept all others out, so that file and its journal are state of the process
 like any other: they travel in the image, and what an unanswered call had written to them is undone.
 
-A lock dies with its holder, so such a file has a *claim*, in an extended attribute: which actor may be writing to it,
-or else how that left it. What another process has written since is not undone.
+A lock dies with its holder, so such a file has a *claim*, which accounts for each change that the actor makes
+(`crates/python/src/claims`). A file that has any other is never put back.
 """
 
 from __future__ import annotations
 
 import contextlib
 import fcntl
-import hashlib
 import io
 import mmap
 import os
@@ -22,10 +21,10 @@ import stat
 import struct
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
-from upwell._native import birth_ns
+from upwell._native import birth_ns, claim_file, has_only_changes_of, keep_claims
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import disks, handles, maps, native_reads, outside
@@ -38,7 +37,6 @@ MAX_CARRIED_BYTES = 64 << 20
 _SQLITE = b"SQLite format 3\0"
 _JOURNALS = ".wal", "-wal", "-shm", "-journal"
 _LOCK = re.compile(rb"^lock:\s+\d+: (FLOCK|POSIX|OFDLCK)\s+\w+\s+(READ|WRITE) \S+ \S+ (\d+) (\d+|EOF)$", re.MULTILINE)
-_CLAIM = "user.upwell.claim"
 _LOCK_TICK_S = 0.02
 _QUIET_TICKS = 250
 _CLOCK_OF_FILES = 5
@@ -117,6 +115,7 @@ class _Beginning(NamedTuple):
     """Of a file that a constructor has locked."""
 
     locks: list[_Lock]
+    tenure: int
     contents: dict[str, bytes | outside.Summary]
     """Its own and its journal's, as the constructor left them. Empty if it made them."""
 
@@ -192,43 +191,30 @@ class LockedFiles:
         self._contents: dict[str, mmap.mmap] = {}
         self._journals: set[str] = set()
         """Those that there were not, and that an unanswered call may therefore have begun."""
-        self.claimed: dict[str, _File] = {}
-        """Those that a recovery would put back, and that it still has locked."""
+        self._tenures: dict[str, int] = {}
+        """Of the claims on those that a recovery would put back."""
+        self._held: dict[str, _File] = {}
+        """Those of them that it still had locked, when that was last asked."""
         self._descriptors = 0
         self._awaits_image = False
 
     def has_changed(self) -> bool:
         return any(it.is_watched and it.has_changed() for it in self.files)
 
-    def begin_call(self) -> None:
-        with unrecorded():
-            for path in self.claimed:
-                _claim(path)
-
-    def end_call(self, *, is_at_rest: bool) -> None:
-        """An actor with threads is never at rest, since one of its own may write at any time."""
-        with unrecorded():
-            released = self.released()
-            for path in list(self.claimed) if is_at_rest else released:
-                if _claim_on(path) == _own_claim():  # Another actor may have it by now.
-                    _claim(path, _state_of(path))
-            for path in released:
-                self.claimed.pop(path, None)
-
-    def released(self) -> list[str]:
+    def has_let_go(self) -> bool:
+        """Of a lock, since this was last asked."""
         with unrecorded(), native_reads.unseen():
-            if not (doubtful := [it.path for it in list(self.claimed.values()) if not it.is_still_locked()]):
-                return []
-            reopened = {it.path: it for it in _claimable(_find()) if it.path in doubtful}
-            self.claimed |= reopened
-        return [path for path in doubtful if path not in reopened]
+            if not (doubtful := {it.path for it in self._held.values() if not it.is_still_locked()}):
+                return False
+            self._held = {it.path: it for it in _claimable(_find()) if it.path in self._held}
+        return not doubtful <= self._held.keys()
 
-    def _add_claims(self, files: list[_File]) -> None:
-        for file in _claimable(files):
-            if file.path not in self.claimed:
-                _claim(file.path)
-            self.claimed[file.path] = file
-            _once_locked.add(file.path)
+    def _claim(self, files: list[_File]) -> None:
+        """The last image's stay claimed, since the next may not be kept."""
+        keep_claims([*self._tenures, *(it.path for it in files)])
+        self._held = {} if _is_debugging() else {it.path: it for it in _claimable(files)}
+        self._tenures = {path: claim_file(path, is_mapped=_hide_map(it)) for path, it in self._held.items()}
+        _once_locked.update(self._held)
 
     def has_others(self, *, is_thorough: bool = False) -> bool:
         """Whether those that are being written are not the last image's."""
@@ -254,8 +240,8 @@ class LockedFiles:
         for file in self.files:
             if file.is_written:
                 os.fdatasync(file.descriptor)
+        self._claim(self.files)
         self._contents = {it.path: _read(it) for it in self.files if it.is_carried}
-        self._add_claims(self.files)
         locked = [it.path for it in _claimable(self.files)]
         self._journals = {path for path in _with_journals(locked) if not os.path.lexists(path)}
         return [it.descriptor for it in self.files if it.is_reopened]
@@ -269,18 +255,22 @@ class LockedFiles:
         contents, self._contents = self._contents, {}
         if not is_restored:
             return
-        for file in self.files:
-            if file.is_reopened:
-                _reopen(file)
-        # Not until now, since to close any descriptor of a file gives up the locks on it.
-        for file in () if _is_debugging() else self.files:
-            _lock(file.path, file.descriptor, file.locks)
-        for file in () if _is_debugging() else _claimable(self.files):
-            _reclaim(file.path)
+        # Whoever has a file's lock meanwhile may remove its journals.
+        journals = [it for it in self.files if it.is_carried and it.path not in self._tenures]
+        for files in [it for it in self.files if it not in journals], journals:
+            for file in files:
+                if file.is_reopened:
+                    _reopen(file)
+            # Not until now, since to close any descriptor of a file gives up the locks on it.
+            for file in () if _is_debugging() else files:
+                _lock(file.path, file.descriptor, file.locks)
+        saved = {it.path: contents[it.path][: it.status.st_size] for it in self.files if it.is_carried}
+        for path, file in () if _is_debugging() else self._held.items():
+            _reclaim(path, file.descriptor, self._tenures[path], saved)
         for file in self.files:
             if file.is_carried:
                 with _opened_for_update(file) as descriptor:
-                    _put_back(file.path, descriptor, contents[file.path][: file.status.st_size])
+                    _put_back(file.path, descriptor, saved[file.path])
             elif file.is_owned and file.has_changed():
                 _warn(file.path, "is too large to be put back, so it may have part of an unanswered call in it")
             if file.is_reopened:
@@ -289,9 +279,7 @@ class LockedFiles:
         if not _is_debugging():
             _remove(self._journals)
         self.files = [it._replace(status=os.fstat(it.descriptor)) for it in self.files]
-        self.claimed = {} if _is_debugging() else {it.path: it for it in _claimable(self.files)}
-        if thread.run is None and process.actor and process.actor.background is None:
-            self.end_call(is_at_rest=True)
+        self._claim(self.files)
 
     @contextlib.contextmanager
     def constructing(self, actor: HostedActor) -> Iterator[None]:
@@ -303,69 +291,66 @@ class LockedFiles:
             began_ns = time.clock_gettime_ns(_CLOCK_OF_FILES)
         yield
         if past or (actor.background and not actor.settings.keeps_no_history and not actor.uses_pickles()):
-            self._awaits_image = bool(past) or _record_beginnings(began_ns)
             with unrecorded(), native_reads.unseen():
-                self._add_claims(_find() if self._awaits_image else [])
+                self._claim(_find())
+            self._awaits_image = bool(past) or _record_beginnings(began_ns, self._tenures)
 
 
 def _claimable(files: list[_File]) -> list[_File]:
     return [it for it in files if it.is_carried and it.is_updated and it.locks]
 
 
-def _state_of(path: str) -> bytes:
-    """With its journals. A restore makes those, empty, before it has the lock."""
-    stamps = []
-    for part in sorted(_with_journals([path])):
-        with contextlib.suppress(OSError):
-            stamps += [_stamp(status)[1:]] if (status := os.stat(part)).st_size else []
-    return hashlib.sha256(repr(stamps).encode()).digest()
+def _hide_map(file: _File) -> bool:
+    """Has this process read a file that it maps without leaving a date. Returns whether any other would leave one."""
+    with io.FileIO("/proc/self/maps") as table:
+        is_mapped = re.search(rb" rw-s .* %s$" % re.escape(os.fsencode(file.path)), table.readall(), re.MULTILINE)
+    with contextlib.suppress(OSError):  # It is another user's.
+        if is_mapped and not os.statvfs(file.descriptor).f_flag & os.ST_NOATIME:
+            fcntl.fcntl(file.descriptor, fcntl.F_SETFL, file.flags | os.O_NOATIME)
+            return True
+    return False
 
 
-def _own_claim(state: bytes = b"") -> bytes:
-    assert process.actor is not None
-    return process.actor.id + state
-
-
-def _claim_on(path: str) -> bytes | None:
-    with contextlib.suppress(OSError):
-        return os.getxattr(path, _CLAIM)
-    return None
-
-
-def _claim(path: str, state: bytes = b"") -> None:
-    if not _is_debugging():
-        with contextlib.suppress(OSError):  # Not every file system has attributes.
-            os.setxattr(path, _CLAIM, _own_claim(state))
-
-
-def _reclaim(path: str) -> None:
+def _reclaim(path: str, descriptor: int, tenure: int, saved: Mapping[str, bytes | None]) -> None:
     """Before it is put back. The library's memory would not match another's writes, so the actor cannot go on."""
-    if _claim_on(path) not in (None, _own_claim(), _own_claim(_state_of(path))):
+
+    def is_as_saved(part: str) -> bool:
+        if not os.path.exists(part):
+            return not saved.get(part)
+        with io.FileIO(descriptor, closefd=False) if part == path else io.FileIO(part) as file:
+            file.seek(0)
+            return os.path.samestat(os.fstat(file.fileno()), os.stat(part)) and file.read() == (saved.get(part) or b"")
+
+    if not has_only_changes_of(path, tenure) and not all(map(is_as_saved, _with_journals([path]))):
         attached().session.exit(f"its recovery would undo what another process has written to {path}")
-    _claim(path)
+    claim_file(path, tenure=tenure)
 
 
-def _record_beginnings(began_ns: int) -> bool:
+def _record_beginnings(began_ns: int, tenures: dict[str, int]) -> bool:
     """Returns whether there were any."""
     with unrecorded(), native_reads.unseen():
         files = [it for it in _find() if it.is_carried]
-        locked = _claimable(files)
+        locked = [it for it in files if it.path in tenures]
         older = _with_journals([it.path for it in locked if (birth_ns(it.descriptor) or 0) < began_ns])
         found = {it.path: _read(it)[: it.status.st_size] for it in files if it.path in older}
     beginnings = {}
     for file in locked:
         parts = sorted(found.keys() & _with_journals([file.path]))
-        beginnings[file.path] = _Beginning(file.locks, {path: outside.keep(found[path]) for path in parts})
+        contents = {path: outside.keep(found[path]) for path in parts}
+        beginnings[file.path] = _Beginning(file.locks, tenures[file.path], contents)
     return bool(beginnings and record(_BEGINNINGS, beginnings))
 
 
 def _begin_again(path: str, beginning: _Beginning) -> None:
     contents = {part: outside.fetch(entry) for part, entry in beginning.contents.items()}
-    if None in contents.values() or not os.path.exists(path):
+    if None in contents.values():
+        return
+    if not os.path.exists(path):
+        claim_file(path, tenure=beginning.tenure)
         return
     with io.FileIO(path, "r+") as file:
         _lock(path, file.fileno(), beginning.locks)
-        _reclaim(path)
+        _reclaim(path, file.fileno(), beginning.tenure, contents)
         for part, saved in contents.items():
             with (
                 contextlib.nullcontext(file)
@@ -437,12 +422,12 @@ def _put_back(path: str, descriptor: int, saved: bytes) -> None:
 
 
 def _remove(paths: set[str]) -> None:
-    for path in filter(os.path.isfile, paths):
+    for path in filter(os.path.isfile, sorted(paths, reverse=True)):
         shutil.move(path, _place_aside(path))
 
 
 def _place_aside(path: str) -> str:
-    """The lock died with its holder, so another process may have written what is about to be undone."""
+    """A claim goes by sizes and dates, which another process could have left as they were."""
     folder = os.path.join(tempfile.gettempdir(), "upwell-undone-*")
     _warn(path, f"has been put back as it was before the calls that are run again. What it held is kept in {folder}")
     return os.path.join(tempfile.mkdtemp(prefix="upwell-undone-"), os.path.basename(path))

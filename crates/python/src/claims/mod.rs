@@ -1,0 +1,62 @@
+//! Tells this process's changes to a locked file from those of any other, so that a restore undoes only its own.
+//!
+//! A lock dies with its holder, and the file does not say who wrote last. So each change that this process makes is
+//! noted in a *claim* on the file, as it is made. A claim has a *tenure*, which ends when anything else is found to
+//! have changed the file. An image may put the file back only within the tenure in which it was taken.
+
+#[cfg(target_arch = "x86_64")]
+mod detours;
+mod record;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
+use std::{mem, process, ptr};
+
+use pyo3::prelude::*;
+
+use record::Claim;
+
+static CLAIMS: Mutex<Vec<Claim>> = Mutex::new(Vec::new());
+/// A fork has the same detours, and counts as another process.
+static CLAIMANT_PID: AtomicU32 = AtomicU32::new(0);
+
+/// With signals held back, since a handler may write, or stop this thread for an image.
+fn with_claims<T>(act: impl FnOnce(&mut Vec<Claim>) -> T) -> T {
+    // SAFETY: all zeros is a valid set of signals, and only these two are written to.
+    unsafe {
+        let (mut all, mut before) = mem::zeroed();
+        libc::sigfillset(&mut all);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &all, &mut before);
+        let outcome = act(&mut CLAIMS.lock().unwrap_or_else(PoisonError::into_inner));
+        libc::pthread_sigmask(libc::SIG_SETMASK, &before, ptr::null_mut());
+        outcome
+    }
+}
+
+#[pyfunction]
+#[pyo3(signature = (path, *, is_mapped = false, tenure = None))]
+pub fn claim_file(path: PathBuf, is_mapped: bool, tenure: Option<i64>) -> i64 {
+    let tenure = with_claims(|claims| {
+        let place = claims.iter().position(|claim| claim.path() == path).unwrap_or_else(|| {
+            claims.push(Claim::new(&path));
+            claims.len() - 1
+        });
+        claims[place].renew(is_mapped, tenure)
+    });
+    if CLAIMANT_PID.swap(process::id(), Relaxed) == 0 {
+        #[cfg(target_arch = "x86_64")]
+        detours::install();
+    }
+    tenure
+}
+
+#[pyfunction]
+pub fn keep_claims(paths: Vec<PathBuf>) {
+    with_claims(|claims| claims.retain(|claim| paths.iter().any(|path| claim.path() == path)));
+}
+
+#[pyfunction]
+pub fn has_only_changes_of(path: PathBuf, tenure: i64) -> bool {
+    Claim::new(&path).has_only_changes_of(tenure)
+}
