@@ -1,4 +1,4 @@
-# Bug F35: open.
+# Bug F35: fixed.
 """An actor opens a streamed response by httpx in one call, reads it in the next, and loses its node. Its replay posts
 again, gets another answer, and is dead for good. Right: one post, and the actor has its answer."""
 

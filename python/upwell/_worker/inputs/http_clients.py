@@ -1,6 +1,6 @@
 """HTTP requests by httpx and aiohttp, which have sockets of their own. One whose response is logged is not sent again.
 
-A response is logged whole, once it has been read. One that was half read at the death is asked for again.
+One that was half read at the death is asked for again, since the rest of it has died with its connection.
 """
 
 from __future__ import annotations
@@ -15,14 +15,16 @@ from collections.abc import AsyncIterator, Callable, Generator, Iterator
 from typing import Any
 
 from upwell._native import Recorder
-from upwell._process import process
+from upwell._process import process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, outside, relay, responses, sites
-from upwell._worker.inputs.outside import Request
+from upwell._worker.inputs import branches, entropy, outside, relay, responses, sites
+from upwell._worker.inputs.outside import Request, Summary
 
 _EXTENSIONS = "http_version", "reason_phrase"
 _IS_STREAMED = "upwell_is_streamed"
+_SENT, _PIECES, _CLOSED = 1, 2, 3
+"""What else is logged beside an exchange's site."""
 _AHEAD = responses.MAX_BODY_BYTES + 1, 0, False
 
 
@@ -40,7 +42,7 @@ class _Exchange:
         self._is_change, self._branch = method not in responses.SAFE_METHODS, Recorder.branch()
         what = method, str(url), checksum, self._is_change or headers
         self._site, self._rest = site_of(sites.at(frame, "http"), what), rest
-        self._request: Request | None = frame and Request(self._site)
+        self._request: Request | None = frame and self._begin()
         self.sent: Any = None
         """How far the earlier attempt got with a long body."""
         self.past: tuple[Any, list[bytes]] | None = None
@@ -51,7 +53,7 @@ class _Exchange:
         self.error: Exception | None = None
         """Of the earlier attempt."""
         if self._request and self._request.is_logged:
-            (self.sent,) = (rest and recall(self._site ^ 1)) or (None,)
+            (self.sent,) = (rest and recall(self._site ^ _SENT)) or (None,)
             try:
                 self.past = self._request.outcome()
             except Exception as error:
@@ -59,6 +61,9 @@ class _Exchange:
             self._request = None
         if not self.past and not self.error:
             outside.save_news()
+
+    def _begin(self) -> Request:
+        return Request(self._site)
 
     @contextlib.contextmanager
     def failing(self) -> Iterator[None]:
@@ -80,19 +85,102 @@ class _Exchange:
     def end(self, *, is_whole: bool = True) -> None:
         self._end((self.head, self._pieces) if is_whole and self._size_bytes <= responses.MAX_BODY_BYTES else None)
 
-    def _end(self, entry: Any) -> None:
+    def _end(self, entry: Any, *, is_all: bool = True) -> None:
         def log(request: Request) -> None:
             if Recorder.is_recording():
                 if self._rest:
-                    record(self._site ^ 1, self._rest.state())
+                    record(self._site ^ _SENT, self._rest.state())
                 request.end(entry)
                 outside.touch(self._size_bytes) if entry else outside.touch_unrecorded()
-                if self._is_change:
-                    outside.save()
+                if is_all:
+                    self._settle()
 
         request, self._request = self._request, None
         if request:
             branches.run_as(self._branch, log, request) if self._branch else log(request)
+
+    def _settle(self) -> None:
+        if self._is_change:
+            outside.save()
+
+
+class _StreamedExchange(_Exchange):
+    """Each piece of the body is logged with the step that reads it, which may be a later call than the one that asked.
+
+    A replay takes up one that was left open only if it has calls or replies to repeat, since those may rest on it.
+    """
+
+    _is_recorded = _has_news = _is_interrupted = False
+    _checksum = 0
+
+    def _begin(self) -> Request:
+        self._is_recorded, past = True, recall(self._site)
+        self._site = past[0] if past else record(self._site, site_of(entropy.real_urandom(8)))
+        if past and not recall(self._site ^ _CLOSED) and not self._has_been_shown():
+            for part in 0, _SENT, _PIECES:
+                Recorder.discard(self._site ^ part)
+        return Request(self._site)
+
+    def _has_been_shown(self) -> bool:
+        """The calls that a step has to repeat may be another thread's or coroutine's."""
+        if thread.run and thread.run.finished:
+            return True
+        return bool(self._branch and not self._branch.id and Recorder.is_replaying() and not _is_on_actors_loop())
+
+    def _settle(self) -> None:
+        if not self._is_interrupted and self._size_bytes <= responses.MAX_BODY_BYTES and self._is_askers():
+            record(self._site ^ _CLOSED, None)
+        super()._settle()
+
+    def _is_askers(self) -> bool:
+        return ((it := Recorder.branch()) and it.step) == (self._branch and self._branch.step)
+
+    def _as_reader(self, function: Callable[..., Any], *args: Any) -> Any:
+        """A replay may give the reading to another of the step's threads."""
+        return branches.run_as(self._branch, function, *args) if self._branch and self._is_askers() else function(*args)
+
+    def log_head(self) -> None:
+        self._has_news = self._request is not None
+        self._end((self.head, []), is_all=False)
+
+    def next_piece(self) -> Request | None:
+        if not self._is_recorded or not Recorder.is_recording():
+            return None
+        if self._size_bytes > responses.MAX_BODY_BYTES:
+            outside.touch_unrecorded()
+            return None
+        return self._as_reader(Request, self._site ^ _PIECES)  # type: ignore[no-any-return]
+
+    @contextlib.contextmanager
+    def reading(self, request: Request | None) -> Iterator[None]:
+        self._has_news |= request is not None
+        try:
+            yield
+        except Exception as error:
+            if request:
+                self._as_reader(request.end, outside.raised(error))
+            raise
+        except BaseException:
+            self._is_interrupted = True
+            raise
+
+    def count(self, request: Request | None, piece: bytes | None) -> None:
+        """None is the end of the body."""
+        self._size_bytes, self._checksum = (
+            self._size_bytes + len(piece or b""),
+            zlib.crc32(piece or b"", self._checksum),
+        )
+        if request and not request.is_logged:
+            self._as_reader(request.end, piece and bytes(piece))
+            outside.touch(len(piece or b""))
+
+    def read_so_far(self) -> Summary:
+        return Summary(self._size_bytes, self._checksum)
+
+    def close(self) -> None:
+        has_news, self._has_news = self._has_news, False
+        if has_news and Recorder.is_recording():
+            self._as_reader(self._settle)
 
 
 @types.coroutine
@@ -259,44 +347,83 @@ def _adapt_httpx(httpx: Any) -> None:
     real, real_async = httpx.HTTPTransport.handle_request, httpx.AsyncHTTPTransport.handle_async_request
 
     class Stream(httpx.SyncByteStream, httpx.AsyncByteStream):  # type: ignore[misc]
-        def __init__(self, exchange: _Exchange, live: Any) -> None:
-            self._exchange, self._live = exchange, live
+        """What the log has of a body, and then, if it begins the same, the rest of this attempt's."""
+
+        def __init__(self, exchange: _StreamedExchange, live: Any, ask: Any = None) -> None:
+            self._exchange, self._live, self._ask = exchange, live, ask
+            self._pieces: Any = None
+            self._skipped = Summary(0, 0)
+
+        def _take_over(self, response: Any) -> None:
+            assert self._exchange.past
+            self._live = response and response.stream
+            if not response or response.status_code != self._exchange.past[0][0]:
+                raise self._lost()
+
+        def _lost(self) -> Any:
+            outside.report_change("the response of a server")
+            return httpx.ReadError("a replay has read half of a response that the server no longer gives")
+
+        def _past_logged(self, piece: bytes | None) -> bytes | None:
+            """What is left of a live piece without the bytes that have been read already."""
+            read, (size_bytes, checksum, _) = self._exchange.read_so_far(), self._skipped
+            old = (piece or b"")[: read.size_bytes - size_bytes]
+            skipped = Summary(size_bytes + len(old), zlib.crc32(old, checksum))
+            if skipped != read and (piece is None or skipped.size_bytes == read.size_bytes):
+                raise self._lost()
+            new = piece and piece[len(old) :]
+            self._skipped = Summary(skipped.size_bytes + len(new or b""), zlib.crc32(new or b"", skipped.checksum))
+            return new
+
+        def _read(self) -> bytes | None:
+            if not self._live:
+                self._take_over(self._ask and self._ask())
+            self._pieces = self._pieces or iter(self._live)
+            while (piece := self._past_logged(next(self._pieces, None))) == b"":
+                pass
+            return piece
+
+        async def _read_async(self) -> bytes | None:
+            if not self._live:
+                self._take_over(self._ask and await self._ask())
+            self._pieces = self._pieces or aiter(self._live)
+            while (piece := self._past_logged(await anext(self._pieces, None))) == b"":
+                pass
+            return piece
 
         def __iter__(self) -> Iterator[bytes]:
-            if self._exchange.past:
-                yield from self._exchange.past[1]
-                return
-            pieces = iter(self._live)
             while True:
-                with self._exchange.failing(), unrecorded():
-                    piece = next(pieces, None)
+                if (request := self._exchange.next_piece()) and request.is_logged:
+                    piece = request.outcome()
+                else:
+                    with self._exchange.reading(request), unrecorded():
+                        piece = self._read()
+                self._exchange.count(request, piece)
                 if piece is None:
                     return
-                yield self._exchange.add(piece)
+                yield piece
 
         async def __aiter__(self) -> AsyncIterator[bytes]:
-            if self._exchange.past:
-                for piece in self._exchange.past[1]:
-                    await _live(None)
-                    yield piece
-                await _live(None)
-                return
-            pieces = aiter(self._live)
             while True:
-                with self._exchange.failing():
-                    piece = await _live(lambda: anext(pieces, None))
+                if (request := self._exchange.next_piece()) and request.is_logged:
+                    await _live(None)
+                    piece = request.outcome()
+                else:
+                    with self._exchange.reading(request):
+                        piece = await _live(self._read_async)
+                self._exchange.count(request, piece)
                 if piece is None:
                     return
-                yield self._exchange.add(piece)
+                yield piece
 
         def close(self) -> None:
-            self._exchange.end()
+            self._exchange.close()
             if self._live:
                 with unrecorded():
                     self._live.close()
 
         async def aclose(self) -> None:
-            self._exchange.end()
+            self._exchange.close()
             await _live(self._live and self._live.aclose)
 
     class Body(httpx.SyncByteStream, httpx.AsyncByteStream):  # type: ignore[misc]
@@ -318,21 +445,22 @@ def _adapt_httpx(httpx: Any) -> None:
         finally:
             request.stream = own  # A redirection sends it again.
 
-    def begin(frame: Any, request: Any, upload: _Upload) -> _Exchange:
+    def begin(frame: Any, request: Any, upload: _Upload) -> _StreamedExchange:
         if upload.has_ended:
             request.stream = httpx.ByteStream(upload.take_ahead())
             request.read()
         rest = None if upload.has_ended else upload
-        return _Exchange(frame, request.method, request.url, request.headers.raw, upload.state()[1], rest)
+        return _StreamedExchange(frame, request.method, request.url, request.headers.raw, upload.state()[1], rest)
 
-    def respond(exchange: _Exchange, live: Any = None) -> Any:
+    def respond(exchange: _StreamedExchange, live: Any = None, ask: Any = None) -> Any:
         if exchange.error:
             raise exchange.error
         if exchange.past:
             status, headers, extensions = exchange.past[0]
-            return httpx.Response(status, headers=headers, stream=Stream(exchange, None), extensions=extensions)
+            return httpx.Response(status, headers=headers, stream=Stream(exchange, None, ask), extensions=extensions)
         extensions = {name: value for name, value in live.extensions.items() if name in _EXTENSIONS}
         exchange.head, live.stream = (live.status_code, live.headers.raw, extensions), Stream(exchange, live.stream)
+        exchange.log_head()
         return live
 
     def handle(self: Any, request: Any) -> Any:
@@ -340,10 +468,12 @@ def _adapt_httpx(httpx: Any) -> None:
             return real(self, request)
         (upload := _Upload(request.stream)).read_ahead()
         if (exchange := begin(asker[0], request, upload)).past or exchange.error:
+            ask = upload.has_ended and functools.partial(real, self, request)
             upload.skip(exchange.sent or upload.state())
-            return respond(exchange)
+            return respond(exchange, ask=ask)
         with exchange.failing(), unrecorded(), body_as(request, None if upload.has_ended else upload):
-            return respond(exchange, real(self, request))
+            response = real(self, request)
+        return respond(exchange, response)
 
     async def handle_async(self: Any, request: Any) -> Any:
         async def fetch(body: Any = None) -> Any:
@@ -361,9 +491,10 @@ def _adapt_httpx(httpx: Any) -> None:
         await (upload := _Upload(request.stream)).read_ahead_async()
         exchange = begin(asker and asker[0], request, upload)
         if exchange.past or exchange.error:
+            ask = upload.has_ended and fetch
             if exchange.sent:
                 await upload.skip_async(exchange.sent)
-            return respond(exchange, await _live(None))
+            return respond(exchange, await _live(None), ask)
         with exchange.failing():
             return respond(exchange, await (_live(fetch) if upload.has_ended else upload.feed(fetch)))
 
