@@ -431,3 +431,17 @@ def test_a_handle_refuses_calls_beyond_max_pending_calls():
 def test_overlapping_calls_cannot_be_declared_to_be_in_order(options):
     with pytest.raises(ValueError, match=next(iter(options))):
         Gate.options(**options).remote()
+
+
+def test_a_process_that_a_threaded_actor_forks_ends_well():
+    @upwell.remote(max_concurrency=2)
+    class Launcher:
+        def launch(self):
+            import multiprocessing
+
+            child = multiprocessing.get_context("fork").Process(target=int)
+            child.start()
+            child.join()
+            return child.exitcode
+
+    assert upwell.get(Launcher.remote().launch.remote()) == 0

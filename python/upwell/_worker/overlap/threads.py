@@ -8,8 +8,10 @@ from __future__ import annotations
 import _thread
 import collections
 import functools
+import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures.thread import _threads_queues
 from typing import TYPE_CHECKING, Any
 
 from upwell._interface import ActorExit
@@ -22,6 +24,9 @@ if TYPE_CHECKING:
     from upwell._extras import Concurrency
     from upwell._native import Run, Session
     from upwell._worker.overlap.turns import Turns
+
+# Otherwise a child that a call forks tries to join its own thread as it ends, and its status is 1.
+os.register_at_fork(after_in_child=_threads_queues.clear)  # type: ignore[attr-defined]
 
 
 class _Pool:
