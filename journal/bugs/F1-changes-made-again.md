@@ -22,11 +22,15 @@ a rename 6.5 ms, a flushed line 5.3 ms, a small read 0.8 ms and a bare append 0.
 
 **Bare appends.** An append by `os.write` to a bare descriptor is sent to the log, but waits for no save and no sync. The main job makes one for every call, and
 two saves and a sync would have multiplied its overhead. So the last few before a machine's death were made twice (`hot_loop_appends_twice.py`).
-Now the first append to an empty file waits, and a re-run that was the file's only writer leaves out each append whose very bytes it finds in their place.
+A re-run that was the file's only writer then left out each append whose very bytes it found in their place. That failed if the file had another writer, or a line held the time
+(`hot_loop_appends_twice_to_a_shared_file.py`, `hot_loop_appends_times_twice.py`), and is deleted.
+
+Now a step's first append is saved like any change. Ahead of each later one, the worker waits for whatever inputs are new, and notes how far it has come in an extended attribute of the file.
+A re-run leaves out as many bytes as that says. The attribute is removed with the closing of the descriptor. Where it cannot be set, every append waits.
 One that comes over half a second after the last waits too, since an attempt whose machine had been frozen and given up went on appending (`thawed_task_appends_again.py`).
 
-**Still open.** They may still be made twice if the file has had another writer, or if they hold a time that was not saved (`hot_loop_appends_twice_to_a_shared_file.py`).
-Equal bytes may then be another's, and to leave them out would lose a line. Closing the descriptor waits, so code that opens it for each line loses at most the one that it was writing.
+At a load of 30, an append in a run takes 0.05 ms where it took 0.025. One that follows a reading of the clock takes 1 ms, and a call's first 1.4 ms.
+The main job, on three nodes of two cores for 8 s, had a median overhead of 2.7 ms for a step, and 2.1 ms before. Its 99th percentile was lost in the noise.
 
 [The documents](../../docs/inputs.md#changes-are-made-once) list what no engine can give. A `flock` is recorded too, and is taken again if its file was still open. Besides: a child that is waited for in a later call than
 started it, or that may have been talked to in a way that is not recorded, is started again. And code that keeps ending its own process is at last made to forget

@@ -15,5 +15,9 @@ A task that trained 2 MB of weights trained them twice.
 **A file of over 256 MB** that changed before a task's replay was read as it was by then (`huge_file_changes_under_a_replay.py`, and `open_huge_file_...`). A task that has read 64 MB of such files now takes a savepoint
 ahead of its next call or item, unless it holds most of that in memory (`_worker/inputs/large_files.py`). That took 0.8 s on a crowded machine.
 
-**Still open.** What it has read since, or holds in memory, is still read again (`part_of_a_huge_file_changes_under_a_replay.py`). The user is told. A savepoint ahead of every output would be right, but at 0.1 s each
-a task that streams 10 GB in batches of 1 MB would take 17 minutes more. And a savepoint has [a harm of its own](F13-native-readers.md), which should not reach every task that looks into a large file.
+What it read since the last savepoint was read again (`part_of_a_huge_file_changes_under_a_replay.py`). Now each read of such a file is kept like any other input, up to 256 MB between two outputs.
+So a task that streams a large file and makes calls has it copied to the store, 64 MB at a time.
+
+**Still open.** A task that reads more than that between two outputs, and holds it, reads the rest again (`held_huge_file_changes_under_a_replay.py`). So does native code that is given a file of over 32 MB. The user is told.
+The old bytes must be kept somewhere, and no bound on that is right for every file. With none, each of a thousand tasks that load one large model would store it three times, and wait when the disks were full.
+That was not tried. A savepoint has [a harm of its own](F13-native-readers.md), too.

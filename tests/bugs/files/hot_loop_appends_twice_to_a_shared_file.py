@@ -1,4 +1,4 @@
-# Bug F1: open, now and then.
+# Bug F1: fixed.
 """A task appends numbers to another's file by a bare descriptor as fast as it can, and loses its node. The last
 appends had not been saved, and are made again. Right: the file has each number once."""
 

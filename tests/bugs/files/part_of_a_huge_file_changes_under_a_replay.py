@@ -1,4 +1,4 @@
-# Bug F5: open.
+# Bug F5: fixed.
 """A task reads the first 32 MB of a file of 300 MB, and reports what it found. The file is changed, and the task's
 node dies. The replay reads the new file. Right: the task returns what it reported."""
 

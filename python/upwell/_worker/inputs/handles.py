@@ -12,6 +12,7 @@ import hashlib
 import io
 import os
 import stat
+import struct
 import time
 import weakref
 from os import close, fstat, ftruncate, lseek, pread, pwrite, read, write
@@ -33,11 +34,16 @@ _MAX_EXPOSED_BYTES = 32 << 20
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
 _HOT_GAP_S = 0.5
 """After a longer one a bare append waits for its save, since its machine may have been frozen and given up."""
+_MARK = struct.Struct("<4Q")
+"""An attribute of a file, which says how far a run of appends has come: their branch, the handle's bytes before and
+after the last, and the file's size before that."""
 _OTHER_USES = 5
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _DESCRIPTORS = "/proc/self/fd"
 
 by_descriptor: dict[int, Handle] = {}
+has_left_a_map = False
+"""A file has been closed that can still be written to by its map."""
 
 
 class _Sighting(NamedTuple):
@@ -97,12 +103,13 @@ class Handle:
         self.is_lost = False
         """What the log says was written to it is not there, and is written again."""
         self.is_trace = False
-        """A bare descriptor that appends, as hot loops have. It waits for no save and no sync until it is closed."""
+        """A bare descriptor that appends, as hot loops have. A run of those waits only for inputs that are new."""
         self._written_at = time.monotonic()
-        self._opening = b""
-        """How its first write began."""
-        self._is_alone = self._may_have_tail = False
-        """An earlier attempt was the file's only writer, and may have appended more than the log has."""
+        self._last: tuple[int, _Written] | None = None
+        """The latest write, and the branch that made it."""
+        self._may_have_tail = False
+        """An earlier attempt may have appended more than the log has."""
+        self._marks: set[str] = set()
         self._is_new = False
         """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
         self.first_inode = self.inode
@@ -174,7 +181,7 @@ class Handle:
     def note_reopening(self, *, is_gone: bool) -> None:
         """An image has been restored. If the file `is_gone`, a placeholder has its number."""
         self.inode, self._is_real = fstat(self.descriptor).st_ino, self._is_real and not is_gone
-        self._may_have_tail = self._is_alone
+        self._may_have_tail = True
 
     def read(self, size_bytes: int | None = -1) -> bytes:
         wanted_bytes = -1 if size_bytes is None else size_bytes
@@ -191,11 +198,10 @@ class Handle:
             entry: Any
             if is_first_step and (self._is_copy or self._kept == _version(self.descriptor)):
                 entry = len(data)
-            elif is_first_step and self._is_too_large:
-                entry = Summary.of(data)
-                large_files.note_read(len(data))
             else:
                 entry = outside.keep(data)
+                if is_first_step and self._is_too_large:
+                    large_files.note_read(len(data))
             record(self._reads, (position, entry))
         outside.touch(len(data))
         return data
@@ -329,13 +335,12 @@ class Handle:
 
     def _write_once(self, data: Any) -> int:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
-        request = None
-        self._opening = self._opening if self._total_bytes else bytes(data[:_SAMPLE_BYTES])
+        request, has_news = None, self.is_trace and (Recorder.usage() or (1,))[0]
         while self._logged_bytes <= self._total_bytes and (request := Request(self._writes)).is_logged:
             past: _Written = request.outcome()
             is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
             self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
-            self._may_have_tail = self._is_alone = is_own and past.position == past.total_bytes and not self.is_lost
+            self._last, self._may_have_tail = (_writer(), past), not self.is_lost
             if self._flags & os.O_APPEND and not self.is_lost:
                 lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
         if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
@@ -344,8 +349,10 @@ class Handle:
         else:
             assert request is not None
             self._go_live(may_create=True)
-            if self.is_trace and not request.was_begun and self._is_hot():
-                count = request.carry_out(lambda: self._trace(data), self._written)
+            if (is_run := self._is_in_run() and not request.was_begun) and self._is_in_tail(data):
+                request.end(self._written(count := len(data)))
+            elif is_run and self._mark(data, has_news=bool(has_news)):
+                count = request.carry_out(lambda: _write_logged(self.descriptor, data), self._written)
                 outside.save(waits=False)
             else:
                 is_done = request.was_begun and self._was_appended(data, request.intent)
@@ -355,23 +362,47 @@ class Handle:
         self._total_bytes += count
         return count
 
-    def _is_hot(self) -> bool:
-        """The first write to an empty file is not, so that the log shows whose that is."""
-        is_recent = self._may_have_tail or time.monotonic() - self._written_at < _HOT_GAP_S
-        return is_recent and bool(self._total_bytes or fstat(self.descriptor).st_size)
+    def _is_in_run(self) -> bool:
+        """A step's first append is not, so that the log names the mark, and has all that other steps had marked."""
+        return bool(self.is_trace and self._last and self._last[0] == _writer())
 
-    def _trace(self, data: Any) -> int:
-        """The file itself shows the appends that were not saved, if nobody else had written to it.
-
-        Another that has begun since would begin as this one did, so such bytes prove nothing.
-        """
-        if self._may_have_tail and self._opening and data[:_SAMPLE_BYTES] != self._opening:
-            with contextlib.suppress(OSError), io.FileIO(f"{_DESCRIPTORS}/{self.descriptor}") as file:
-                if _read_at(file.fileno(), len(data), self._total_bytes) == data:
-                    lseek(self.descriptor, self._total_bytes + len(data), os.SEEK_SET)
-                    return len(data)
+    def _is_in_tail(self, data: Any) -> bool:
+        """Whether an earlier attempt made this append, which the log lacks."""
+        assert self._last
+        writer, last = self._last
+        with contextlib.suppress(OSError, struct.error):
+            if self._may_have_tail:
+                whose, before, after, size_bytes = _MARK.unpack(os.getxattr(self.descriptor, _mark_name(last.token)))
+                self._marks.add(_mark_name(last.token))
+                is_there = whose == writer and last.total_bytes < after and size_bytes <= fstat(self.descriptor).st_size
+                if is_there and (last.total_bytes < before or self._was_appended(data, size_bytes)):
+                    return True
         self._may_have_tail = False
-        return _write_logged(self.descriptor, data)
+        return False
+
+    def _mark(self, data: Any, *, has_news: bool) -> bool:
+        """Ahead of an append that waits for no save. The file itself then shows a replay how far its run had come."""
+        if time.monotonic() - self._written_at > _HOT_GAP_S:
+            return False
+        if has_news:
+            outside.save(is_done=False)
+        assert self._last
+        writer, last = self._last
+        mark = _MARK.pack(writer, last.total_bytes, last.total_bytes + len(data), fstat(self.descriptor).st_size)
+        try:
+            os.setxattr(self.descriptor, _mark_name(last.token), mark)
+        except OSError:  # Its file system has no attributes, or no more room for them.
+            return False
+        self._marks.add(_mark_name(last.token))
+        return True
+
+    def _unmark(self) -> None:
+        if self._marks and Recorder.is_recording():
+            outside.touch()
+            outside.save(is_done=False)
+            for name in self._marks:
+                with contextlib.suppress(OSError):
+                    os.removexattr(self.descriptor, name)
 
     def _write_now(self, data: Any) -> int:
         count = _write_logged(self.descriptor, data)
@@ -379,8 +410,11 @@ class Handle:
         return count
 
     def _written(self, count: int) -> _Written:
-        self._is_alone = self.tell() == self._total_bytes + count
-        return _Written(self._token, self._total_bytes + count, count, self.tell())
+        """A run goes on under the name that it has in the log, though another attempt opened the file anew."""
+        token, total_bytes = self._last[1][:2] if self._last and self._is_in_run() else (self._token, self._total_bytes)
+        written = _Written(token, total_bytes + count, count, self.tell())
+        self._last = _writer(), written
+        return written
 
     def _was_appended(self, data: Any, size_bytes: int) -> bool:
         """For an attempt that died in the very act, when the file had this size."""
@@ -490,6 +524,7 @@ class Handle:
         return self._ending == (False,)
 
     def close(self, close_descriptor: Any) -> None:
+        global has_left_a_map
         is_logged = Recorder.is_recording() and (self._is_over() or self._ending is not None)
         is_news = self._is_changed and not is_logged
         try:
@@ -497,6 +532,7 @@ class Handle:
             if is_news and self._unsure and not (thread.run and thread.run.finished and Recorder.is_replaying()):
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
+            self._unmark()
             is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
                 disks.sync(self.descriptor)
@@ -509,6 +545,7 @@ class Handle:
             record(self._token, is_mapped)
             outside.save(self._name, is_done=self._is_author and not is_mapped)
         if is_mapped or self._ending == (True,):
+            has_left_a_map = True
             maps.begin_call()
 
     def _go_live(self, *, may_create: bool = False) -> None:
@@ -550,6 +587,14 @@ class Handle:
 
 def is_regular(descriptor: int) -> bool:
     return stat.S_ISREG(fstat(descriptor).st_mode)
+
+
+def _mark_name(token: int) -> str:
+    return f"user.upwell.{token:x}"
+
+
+def _writer() -> int:
+    return site_of((branch := Recorder.branch()) and (branch.step, branch.id))
 
 
 def _current_step() -> bytes | None:
