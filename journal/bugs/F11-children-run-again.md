@@ -21,7 +21,7 @@ Its result is now logged too, up to 1 MB, and a replay is given that.
 **Cost.** A save for each such command or piece. The end of a pipeline waits up to 0.2 s for a child that nobody has waited for.
 
 **Still open.** A child that was running at the death dies with its worker, and is started again from its beginning, so what it had done to files is done twice. So is a child that
-is talked to on a socket or stopped by a signal, one of an async actor's loop, and a `multiprocessing.Process`. Leaving it out would lose the state that it holds, and
+is talked to on a socket or stopped by a signal, and one of an async actor's loop. So are the changes of a `multiprocessing.Process` that are [not on its tape](F34-joined-process.md). Leaving it out would lose the state that it holds, and
 nothing here can record another program's system calls. `tests/bugs/files/running_child_appends_twice.py` shows it.
 
 To cut the files that its command names back to their first sizes, before it is started again, was tried. That program was then right, but a line that another process had appended meanwhile was lost.

@@ -1,8 +1,15 @@
-# F34: a `multiprocessing.Process` that had ended is run again
+# F34: a `multiprocessing.Process` that had ended was run again
 
-## Still open
+**How it showed.** A task joined a process that appended a line, and lost its worker. The line was there twice, and nothing was said.
 
-A replay starts it again, so what it appended to a file is there twice. Nothing is said. The test is `tests/bugs/files/joined_process_appends_twice.py`.
+**Cause.** A child had no session, so nothing in it was recorded. And it cannot be left out as a command is: it may answer by a queue, a pipe or shared memory.
 
-A pool's piece is left out because all that it gives back is its result, which is logged. A process may answer by a queue, a pipe or shared memory, and a replay that left it out would wait for ever.
-What is left to try is to leave out one that has changed files, and was started while its parent had none of those.
+**Fix.** It has a tape of its own (`_worker/inputs/processes.py`). If it has changed anything, its parent logs that tape when it sees it end. A replay starts it again with the tape,
+so it reads and answers the same, and leaves out its changes. That goes for `fork`, `spawn` and `forkserver`. A child that a library starts, such as a data loader's, has none.
+
+**Tests.** `tests/bugs/files/joined_process_appends_twice.py`, and `test_a_process_that_had_ended_answers_again_and_changes_nothing_again`.
+
+**Cost.** A save for each such process, and up to 64 MB of tape in it. It waits for no save itself.
+
+A child now shares [a task's trouble with native code](F13-native-readers.md). One that leaves a writable memory map is run again in full, since its writes to that are.
+What is left is counted under [F11](F11-children-run-again.md): a child that was still running or was killed, its other threads, and children that race for their work.

@@ -500,6 +500,41 @@ def test_what_a_pool_of_processes_has_changed_is_not_changed_again(testbed, fold
     assert all(path.exists() for path in paths) and (folder / "lines").read_text() == "once\n"
 
 
+SIMULATOR = """
+import os, subprocess, sys, time
+def simulate(folder, results, steps):
+    with open(folder / "log", "a") as log:
+        log.write(f"{time.time()}\\n")
+    os.rename(folder / "scene", folder / "done")
+    subprocess.run(f"echo once >> {folder}/log", shell=True)
+    steps.value += 1
+    results.put((time.time(), (folder / "done").read_text()))
+    sys.exit(3)
+"""
+
+
+def test_a_process_that_had_ended_answers_again_and_changes_nothing_again(testbed, folder):
+    def simulate_by(method):
+        context = multiprocessing.get_context(method)
+        results, steps = context.Queue(), context.Value("i")
+        child = context.Process(target=__import__("simulator").simulate, args=(folder / method, results, steps))
+        child.start()
+        result = results.get(timeout=20)
+        child.join()
+        return result, steps.value, child.exitcode
+
+    def work():
+        sys.path.append(str(folder))
+        return [simulate_by(method) for method in methods]
+
+    (folder / "simulator.py").write_text(SIMULATOR)
+    for method in (methods := ("fork", "spawn", "forkserver")):
+        (folder / method).mkdir()
+        (folder / method / "scene").write_text("first")
+    assert [(result[1], *rest) for result, *rest in once(testbed, work)] == [("first", 1, 3)] * 3
+    assert [(folder / method / "log").read_text().split()[1:] for method in methods] == [["once"]] * 3
+
+
 def test_requests_by_httpx_and_aiohttp_are_sent_once(testbed):
     async def by_coroutines():
         import aiohttp
@@ -528,6 +563,50 @@ def test_requests_by_httpx_and_aiohttp_are_sent_once(testbed):
 
     url, posts = serve()
     assert [posts[reply["number"]] for reply in once(testbed, work)] == sorted(posts) == list("abcdef")
+
+
+@pytest.mark.parametrize("is_async", [False, True], ids=["plain", "async"])
+def test_a_stream_by_httpx_goes_on_from_the_piece_that_the_last_call_read(testbed, is_async):
+    class Feed(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            posts.append(self.path)
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + (b"%d\n" % len(posts) if self.path == "/new" else b"0\n"))
+            with contextlib.suppress(OSError):
+                self.wfile.write(b"end\n" if self.path == "/new" or goes_on.wait(60) else b"")
+
+    class Plain:
+        def open(self, path):
+            import httpx
+
+            self.client = httpx.Client()
+            self.lines = self.client.send(self.client.build_request("POST", url + path), stream=True).iter_lines()
+
+        def read(self):
+            return next(self.lines, None)
+
+    class Async:
+        async def open(self, path):
+            import httpx
+
+            self.client = httpx.AsyncClient()
+            response = await self.client.send(self.client.build_request("POST", url + path), stream=True)
+            self.lines = response.aiter_lines()
+
+        async def read(self):
+            return await anext(self.lines, None)
+
+    posts, goes_on, server = [], threading.Event(), http.server.ThreadingHTTPServer(("127.0.0.1", 0), Feed)
+    url, cls = f"http://127.0.0.1:{server.server_port}", Async if is_async else Plain
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    reader = upwell.remote(cls).remote()
+    for path, lines in ("/new", ["1", "end", None]), ("/same", ["0"]):
+        upwell.get(reader.open.remote(path))
+        assert [upwell.get(reader.read.remote()) for _ in lines] == lines
+    testbed.kill_node_of(cls.__name__)
+    goes_on.set()
+    assert [upwell.get(reader.read.remote()) for _ in range(2)] == ["end", None]
+    assert posts == ["/new", "/same", "/same"]
+    assert not [warning for warning in testbed.warnings() if "is not what it was" in warning]
 
 
 def test_a_request_by_aiohttp_is_sent_once_though_its_body_is_left_unread(testbed):

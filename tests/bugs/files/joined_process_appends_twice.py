@@ -1,4 +1,4 @@
-# Bug F34: open.
+# Bug F34: fixed.
 """A task starts a `multiprocessing.Process` that appends a line, joins it, and loses its worker. Its replay starts that
 again. Right: one line."""
 

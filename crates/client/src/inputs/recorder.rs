@@ -16,6 +16,7 @@ use super::tape::{Key, Site, Tape};
 use super::timeline::{Anchor, Clock};
 use super::track::Track;
 use super::{StepInputs, stint};
+use crate::threads::exchange::Locked;
 use crate::{Error, Host, Outgoing, Session};
 
 /// A look costs a few microseconds, so calls that follow each other more quickly than this share one.
@@ -67,8 +68,10 @@ impl OwnTape {
 }
 
 /// Each call is for the step and the branch of the calling thread. If it has none, nothing is recalled or recorded.
+///
+/// A worker's child has no session, and may have a tape of its own.
 #[derive(Clone, Copy)]
-pub struct Recorder<'a>(pub &'a Session);
+pub struct Recorder<'a>(pub Option<&'a Session>);
 
 /// What replaying a step would take.
 #[derive(Clone, Copy, Debug, Default)]
@@ -78,14 +81,30 @@ pub struct Usage {
     pub has_gap: bool,
 }
 
-impl Recorder<'_> {
+impl<'a> Recorder<'a> {
+    fn state(self) -> Option<Locked<'a>> {
+        self.0?.author.exchange.lock().ok()
+    }
+
+    fn context(self) -> Context {
+        self.0.map(|session| session.author.contexts.get()).unwrap_or_default()
+    }
+
+    /// `None` in a forked child too.
+    fn session(self) -> Option<&'a Session> {
+        self.0.filter(|_| self.state().is_some())
+    }
+
     /// `work` is also given the branch.
     fn with_inputs<T>(self, work: impl FnOnce(&mut StepInputs, u64) -> T) -> Option<T> {
-        let mut state = self.0.author.exchange.lock().ok().filter(|_| !IS_PAUSED.get())?;
+        if IS_PAUSED.get() {
+            return None;
+        }
         if let Some(own) = OWN_TAPE.with_borrow(Clone::clone) {
             return Some(work(&mut own.0.lock(), Branch::MAIN.id));
         }
-        let (step, branch) = state.session.work().reader(self.0.author.contexts.get())?;
+        let mut state = self.state()?;
+        let (step, branch) = state.session.work().reader(self.context())?;
         Some(work(state.session.inputs.open(step.id), branch.id))
     }
 
@@ -99,8 +118,8 @@ impl Recorder<'_> {
 
     /// Names the next branch that the thread starts at this site. Declared code has branches too, for its history's sake.
     pub fn start_branch(self, site: Site, shares_work: bool) -> Option<(TaskId, Branch)> {
-        let mut state = self.0.author.exchange.lock().ok().filter(|_| !IS_PAUSED.get() && !OwnTape::is_mounted())?;
-        let (step, parent) = state.session.work().member(self.0.author.contexts.get())?;
+        let mut state = self.state().filter(|_| !IS_PAUSED.get() && !OwnTape::is_mounted())?;
+        let (step, parent) = state.session.work().member(self.context())?;
         let count = state.session.inputs.open(step.id).started.entry((parent.id, site)).or_default();
         *count += 1;
         Some((step.id, Branch { id: xxh3_64(&codec::encode(&(parent.id, site, *count))), shares_work }))
@@ -130,14 +149,14 @@ impl Recorder<'_> {
 
     /// The thread's step and branch, if its inputs are being recorded.
     pub fn reader(self) -> Option<(TaskId, Branch)> {
-        let state = self.0.author.exchange.lock().ok().filter(|_| !IS_PAUSED.get())?;
-        state.session.work().reader(self.0.author.contexts.get()).map(|(step, branch)| (step.id, branch))
+        let state = self.state().filter(|_| !IS_PAUSED.get())?;
+        state.session.work().reader(self.context()).map(|(step, branch)| (step.id, branch))
     }
 
     /// Makes the calling thread a branch of a step, or of none. Returns what it was.
     pub fn enter(self, branch: Option<(TaskId, Branch)>) -> Option<(TaskId, Branch)> {
-        let context = self.0.author.contexts.get();
-        self.0.author.contexts.set(Context { branch, ..context });
+        let context = self.context();
+        self.0?.author.contexts.set(Context { branch, ..context });
         context.branch
     }
 
@@ -159,8 +178,8 @@ impl Recorder<'_> {
 
     /// Whether the thread's step has yet to get past all that it did in earlier attempts.
     pub fn is_replaying(self) -> bool {
-        let Ok(state) = self.0.author.exchange.lock() else { return false };
-        let Some((step, _)) = state.session.work().reader(self.0.author.contexts.get()) else { return false };
+        let Some(state) = self.state() else { return false };
+        let Some((step, _)) = state.session.work().reader(self.context()) else { return false };
         let inputs = state.session.inputs.steps.get(&step.id);
         inputs.map_or(step.finished, |inputs| inputs.is_behind() || (step.finished && !inputs.has_diverged))
     }
@@ -176,13 +195,13 @@ impl Recorder<'_> {
     }
 
     pub fn has_diverged(self) -> bool {
-        self.0.author.exchange.lock().is_ok_and(|state| state.session.inputs.has_diverged)
+        self.state().is_some_and(|state| state.session.inputs.has_diverged)
     }
 
     /// Whether the call that is ending has not done just what is in its history, so that no replay could.
     pub fn take_difference(self) -> bool {
-        let state = self.0.author.exchange.lock();
-        let has_diverged = state.is_ok_and(|mut state| std::mem::take(&mut state.session.inputs.has_just_diverged));
+        let has_diverged =
+            self.state().is_some_and(|mut state| std::mem::take(&mut state.session.inputs.has_just_diverged));
         has_diverged || self.is_replaying()
     }
 
@@ -221,8 +240,8 @@ impl Recorder<'_> {
 
     /// Whether the call that is ending has read any input, or it is time to ask the kernel what it has read unseen.
     pub fn is_worth_a_look(self) -> bool {
-        let Ok(mut state) = self.0.author.exchange.lock() else { return false };
-        let Some((step, _)) = state.session.work().reader(self.0.author.contexts.get()) else { return false };
+        let Some(mut state) = self.state() else { return false };
+        let Some((step, _)) = state.session.work().reader(self.context()) else { return false };
         let (inputs, now) = (&mut state.session.inputs, Instant::now());
         let is_due = inputs.steps.contains_key(&step.id) || inputs.looked_at.is_none_or(|at| now - at >= LOOK_GAP);
         inputs.looked_at = if is_due { Some(now) } else { inputs.looked_at };
@@ -232,7 +251,7 @@ impl Recorder<'_> {
     /// Saves what the thread has read so far, since it is about to change the world by it, or has just done so.
     /// Unless it `waits`, that is only sent to the node.
     pub fn save(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
-        let author = &self.0.author;
+        let Some(Session { author, .. }) = self.session() else { return Ok(()) };
         let mut state = author.exchange.open()?;
         let (id, number) = if OwnTape::is_mounted() {
             // Its tape is among the turns, which go ahead of any request.
@@ -259,7 +278,7 @@ impl Recorder<'_> {
 
     /// Waits until what earlier attempts recorded is saved, since this one may go on to change the world by that.
     pub fn confirm_past(self, host: &impl Host) -> Result<(), Error> {
-        let author = &self.0.author;
+        let Some(Session { author, .. }) = self.session() else { return Ok(()) };
         if !author.saves || self.with_inputs(|inputs, _| inputs.tape.may_be_unsaved) != Some(true) {
             return Ok(());
         }
@@ -278,7 +297,7 @@ impl Recorder<'_> {
 
     /// Whether the log outlives this machine.
     pub fn is_durable(self) -> bool {
-        self.0.author.saves
+        self.session().is_some_and(|session| session.author.saves)
     }
 
     /// The size of the largest input that [`Recorder::keep`] or the tape would take now.
@@ -296,19 +315,19 @@ impl Recorder<'_> {
         self.reader().filter(|_| !OwnTape::is_mounted())?;
         let payload = Outgoing { buffers: vec![content], ..Outgoing::default() };
         let (digest, bytes) = host.block(|| (payload.digest(), payload.to_bytes()));
-        let ids = self.0.author.exchange.lock().ok().map(|mut state| [(); 2].map(|()| state.session.next_id()))?;
+        let ids = self.state().map(|mut state| [(); 2].map(|()| state.session.next_id()))?;
         self.with_inputs(|inputs, _| inputs.contents.keep(ids, digest, bytes))?
     }
 
     /// What was kept. `None` if the store had no room for it.
     pub fn fetch(self, host: &impl Host, kept: ObjectId) -> Result<Option<Bytes>, Error> {
-        Ok(self.0.get_one(host, kept)?.ok().and_then(|mut incoming| incoming.buffers.pop()))
+        let Some(session) = self.session() else { return Ok(None) };
+        Ok(session.get_one(host, kept)?.ok().and_then(|mut incoming| incoming.buffers.pop()))
     }
 
     pub fn usage(self) -> Option<Usage> {
-        let mut state = self.0.author.exchange.lock().ok()?;
-        let StepInputs { tape, contents, .. } =
-            state.session.inputs.steps.get_mut(&self.0.author.contexts.get().step?)?;
+        let mut state = self.state()?;
+        let StepInputs { tape, contents, .. } = state.session.inputs.steps.get_mut(&self.context().step?)?;
         tape.decode();
         Some(Usage { unlogged_bytes: tape.fresh_bytes() + contents.unsent_bytes(), has_gap: tape.has_gap })
     }

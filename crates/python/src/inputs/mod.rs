@@ -28,7 +28,8 @@ pub fn record_for(worker: &Arc<client::Session>) {
 
 /// None in a driver.
 fn recorder() -> Option<client::Recorder<'static>> {
-    WORKER.get().map(|session| client::Recorder(session))
+    let session = WORKER.get().map(Arc::as_ref);
+    (session.is_some() || OwnTape::is_mounted()).then_some(client::Recorder(session))
 }
 
 #[pyclass(frozen, module = "upwell._native", name = "Branch")]

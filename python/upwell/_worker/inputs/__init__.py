@@ -21,6 +21,7 @@ from upwell._worker.inputs import (
     native_files,
     numpy_clock,
     pools,
+    processes,
     queues,
     responses,
     sockets,
@@ -31,7 +32,7 @@ from upwell._worker.inputs import (
 
 def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
-    outside = files, native_files, databases, commands, pools, responses, http_clients, sockets, unlogged
+    outside = files, native_files, databases, commands, pools, processes, responses, http_clients, sockets, unlogged
     for source in clocks, entropy, gauges, branches, completions, queues, *outside, locations:
         source.install()
     sources.install()

@@ -38,6 +38,8 @@ _MAX_ECHO_BYTES = 64 << 20
 _FEEDER_EXIT_S, _TICK_S = 0.2, 0.001
 
 _helpers: weakref.WeakSet[Any] = weakref.WeakSet()
+is_child = False
+"""This process is a step's child, and any server on this machine may be its parent or another of those."""
 
 
 def install() -> None:
@@ -47,7 +49,7 @@ def install() -> None:
 
 
 def has_helpers() -> bool:
-    return any(helper.returncode is None for helper in list(_helpers))
+    return is_child or any(helper.returncode is None for helper in list(_helpers))
 
 
 def note_conversation() -> None:

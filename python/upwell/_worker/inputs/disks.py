@@ -75,6 +75,10 @@ def is_lost(path: str, disk: Disk) -> bool:
     return "UPWELL_REPLAY" not in os.environ and (disk[:1] != present[:1] or is_elsewhere)
 
 
+def remade() -> dict[str, str]:
+    return _remade
+
+
 def is_remade(path: str) -> bool:
     return _is_within(path, _remade.copy())
 

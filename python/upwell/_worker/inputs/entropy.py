@@ -50,6 +50,8 @@ def draw(site: int, size: int) -> bytes:
     entropy = Recorder.recall(site)
     if entropy is None:
         Recorder.record(site, entropy := fresh(size))
+    elif _inherited:
+        next(_inherited[1])  # Its other threads draw what follows.
     return entropy
 
 

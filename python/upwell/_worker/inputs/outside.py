@@ -15,7 +15,7 @@ from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
 from upwell._native import Performer, Recorder
-from upwell._process import attached, thread
+from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import markers, sites
 from upwell._worker.inputs.sites import Author
@@ -27,7 +27,7 @@ _INLINE_BYTES = 32 << 10
 """What is larger goes to the object store..."""
 _MAX_TAPED_BYTES, _LATE_INLINE_BYTES = 16 << 20, 512
 """...as nearly all does once a step has put this much on its tape, since that moves between nodes in one piece."""
-_RUNNERS = "/inputs/branches.py", "/inputs/completions.py", "/overlap/", "/serving.py", "/performance.py"
+_RUNNERS = "/branches.py", "/completions.py", "/processes.py", "/overlap/", "/serving.py", "/performance.py"
 """These parts of the engine call the user's functions, and `os.remove` may be one."""
 _GO_BETWEENS = "_open_object", "_run_command"
 """Stand-ins that leave it to another to make the request."""
@@ -36,7 +36,7 @@ _TOUCHED = site_of("outside")
 
 _taped: tuple[bytes | None, int] = None, 0
 """The latest step, and how much it has put on its tape."""
-_bytes_read = 0
+_bytes_read = _saves = 0
 _is_unrecorded = False
 
 
@@ -167,11 +167,17 @@ def observe(site: int, act: Callable[[], T], path: str | None = None) -> T:
 
 def save(path: str | None = None, *, is_done: bool = True, waits: bool = True) -> None:
     """For the sake of a change, which may be to just one `path`."""
+    global _saves
+    _saves += 1
     has_marker = markers.note_change(path, is_done=is_done)
     if (strand := here.strand) and strand.is_background:
         with strand.turns.mutex:
             strand.record_inputs()
     Recorder.save(waits=waits, has_marker=has_marker)
+
+
+def count_saves() -> int:
+    return _saves
 
 
 def save_news(path: str | None = None) -> None:
@@ -240,4 +246,5 @@ def take_reads() -> tuple[int, bool]:
 
 
 def report_change(what: str) -> None:
-    Performer(attached().session).report_divergence(f"{what} is not what it was when it was first read")
+    if process.is_worker:
+        Performer(attached().session).report_divergence(f"{what} is not what it was when it was first read")

@@ -1,0 +1,127 @@
+"""A `multiprocessing.Process` that user code starts has a tape of its own, which its parent logs once it has ended.
+
+A replay starts it again, since it may answer by a queue, a pipe or shared memory. But it is given that tape, and so
+reads what it read before and leaves out the changes that it made.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import io
+import os
+import sys
+import weakref
+from typing import Any
+
+from upwell._native import Recorder, Tape
+from upwell._recording import recall, record, site_of, unrecorded
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import (
+    branches,
+    clocks,
+    commands,
+    databases,
+    disks,
+    entropy,
+    files,
+    handles,
+    http_clients,
+    made,
+    native_files,
+    outside,
+    responses,
+    sites,
+)
+
+_TAPE = site_of("process")
+_END = b"end of tape"
+"""A child may be killed as it writes that."""
+
+_running: weakref.WeakKeyDictionary[Any, tuple[Any, io.FileIO]] = weakref.WeakKeyDictionary()
+"""By each one's `Popen`, its branch and the file in which it will leave its tape."""
+_is_installed = False
+
+
+def install() -> None:
+    global _is_installed
+    _is_installed = True
+    os.register_at_fork(after_in_child=_forget_parent)
+    when_imported("multiprocessing.process", _adapt_processes)
+    for method in "fork", "forkserver":
+        when_imported(f"multiprocessing.popen_{method}", _watch_ends)
+
+
+def _forget_parent() -> None:
+    Recorder.mount(None)
+    _running.clear()
+
+
+def _adapt_processes(module: Any) -> None:
+    real = module.BaseProcess.start
+
+    def start(self: Any) -> None:
+        is_users = sites.is_by(sys._getframe(1), sites.Author.USER) and "run" not in vars(self)
+        if not is_users or not (branch := branches.start("process")):
+            return real(self)  # type: ignore[no-any-return]
+        past, file = branches.run_as(branch, _recall), io.FileIO(os.memfd_create("tape"))
+        path = None if past else f"/proc/{os.getpid()}/fd/{file.fileno()}"
+        self.run = functools.partial(_run, self, past, path, disks.remade())
+        try:
+            real(self)
+        finally:
+            del self.run
+            if path and self._popen:
+                _running[self._popen] = branch, file
+            else:
+                file.close()
+
+    sites.replace(module.BaseProcess, "start", start)
+
+
+def _recall() -> bytes:
+    outside.touch()
+    past = recall(_TAPE)
+    return (outside.fetch(past[0]) if past else None) or b""
+
+
+def _watch_ends(module: Any) -> None:
+    real = module.Popen.poll
+
+    def poll(self: Any, *args: Any, **keywords: Any) -> Any:
+        status = real(self, *args, **keywords)
+        if status is not None and (ended := _running.pop(self, None)):
+            with ended[1] as file:
+                branches.run_as(ended[0], _log, file.readall())
+        return status
+
+    sites.replace(module.Popen, "poll", poll)
+
+
+def _log(tape: bytes) -> None:
+    if tape.endswith(_END) and Recorder.is_recording():
+        record(_TAPE, outside.keep(tape.removesuffix(_END)))
+        outside.touch(len(tape))
+        outside.save()
+
+
+def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> None:
+    """In the child. It leaves its tape at `path` if it has changed anything."""
+    del child.run
+    if not _is_installed:  # It was not forked.
+        for source in clocks, entropy, files, native_files, databases, commands, responses, http_clients:
+            source.install()
+        os.register_at_fork(after_in_child=_forget_parent)
+        disks.remade().update(remade)
+    commands.is_child, saves, pid = True, outside.count_saves(), os.getpid()
+    handles.has_left_a_map = False
+    Recorder.mount(tape := Tape(past))
+    try:
+        child.run()
+    finally:
+        Recorder.mount(None)
+        # What it has written to a map is written again, and so must be all that led up to that.
+        if path and outside.count_saves() > saves and not handles.has_left_a_map and os.getpid() == pid:
+            with unrecorded(), contextlib.suppress(OSError), open(path, "wb") as file:
+                made.sync(made.unsynced())
+                file.write(bytes(tape.take()) + _END)
