@@ -1,5 +1,6 @@
 """What several test modules share. Workers import it too, so it does without pytest."""
 
+import hashlib
 import json
 import os
 import signal
@@ -109,8 +110,8 @@ def attempt(path):
 
 @upwell.unrecorded()
 def unreplayable():
-    """Other bytes on every attempt."""
-    return os.urandom(8)
+    """Other bytes on every attempt. They are no entropy, for which an actor would be checkpointed."""
+    return hashlib.shake_256(b"%d" % time.time_ns()).digest(8)
 
 
 def on_node(node_id, soft=False):

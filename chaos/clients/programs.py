@@ -28,8 +28,8 @@ def digest(*parts) -> str:
 
 @upwell.unrecorded()
 def noise() -> str:
-    """If the engine replayed it, no attempt could ever differ from another."""
-    return os.urandom(8).hex()
+    """If the engine replayed it, or saw it as it does entropy, no attempt could ever differ from another."""
+    return hashlib.shake_256(b"%d %d" % (os.getpid(), time.time_ns())).hexdigest(8)
 
 
 def _body(head: str, size: int) -> np.ndarray:

@@ -49,7 +49,10 @@ Each costs one or two more attempts, as far as the first difference, and none of
 or names `get_actor` now has a call site, like a call. Any other still runs anew, so that its result agrees with its arguments ([R3](R3-result-of-another-call.md)).
 To run it anew with the old child's history was rejected: that history is dropped when the child ends, in another shard.
 
-Still open, and all warned of:
+**Native entropy and addresses** are now [noticed](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed), and a savepoint is kept ahead of the next call, so the re-run does not differ
+and nothing is guessed (`stream_mixes_two_runs.py`). Each such call takes 60 ms. The other programs now take their noise from an unrecorded clock.
+
+Still open, for other noise or in a task that can have no savepoint, and all warned of:
 
 - A child that reaches an actor in another way, such as through another task's result, or whose code or environment has the noise (`child_with_handle_in_a_result_repeats_calls.py`).
   That result may not exist yet when the child is submitted.

@@ -17,10 +17,24 @@ After one node's death every call raised `ActorDiedError`, and the acknowledged 
 **Found later.** `actor_with_set_of_callbacks_dies.py` failed in 12 runs of 36. The worker's older functions are known by their addresses, and one that was freed left its address to a
 newer one, which was then not numbered. The older ones are now kept alive, and it passed 48 runs of 48.
 
+## What cannot be recorded is noticed
+
+An actor still died if its reply rested on a C library's entropy, on entropy under `unrecorded`, or on an address, as in a default `repr`. These are now *noise*: the call is
+checkpointed with its reply, so it is never replayed, and a call or an item of its own waits for a savepoint (`crates/python/src/noise`, `actor_replying_with_native_entropy_dies.py`).
+
+- **Draws.** A library that asks for `getrandom`, `getentropy`, `arc4random`, `/dev/urandom` or `std::random_device` is given a stub, which notes the call.
+  A pool that is seeded once is then in the image, and repeats itself. OpenSSL's does not, but it asks for the PID at each draw, and that is noted too.
+  They are not recorded, since every key of TLS would be in the log, and a replay might sign another message with the same nonce.
+- **Addresses.** What a step gives away is searched for a number, in binary, decimal or hex, that is mapped in its process. One that stays inside does no harm to a replay.
+  To record `id` would give a replay numbers that are not its objects', as `copy.deepcopy` and `ctypes` find them.
+- **`unrecorded`.** The image has the secret, as the actor's next one would have had. A task is not saved for it.
+
+Keys of `cryptography` and PyNaCl, and the IDs of `uuid_utils`, came back through two deaths. Ordinary use of PyTorch, MuJoCo, PyBullet, pandas, scikit-learn, Arrow and h5py makes no noise, and JAX makes some once.
+
+**Cost.** Such a reply takes 60 ms and not 1.4, on a crowded machine, and 200 ms if the actor holds 320 MB. A worker searches each pickle that it gives away: random bytes at 5 GB/s, and hex at 0.3.
+
 ## Still open
 
-An actor whose reply rests on something unrecorded, such as a C library's entropy or a read inside `unrecorded`, still dies for good when it is replayed
-(`actor_replying_with_native_entropy_dies.py`). `checkpoint="every_call"` avoids it. So does one whose reply has an object's default `repr`. What Python can see is now recorded or excused: [R20](R20-actor-reports-on-its-process.md).
-
-To checkpoint with its reply each call that enters `unrecorded` was tried. The actor came back, at 80 ms a call on a crowded machine. It was left out, since the image would put on every disk the very secret
-that `unrecorded` is there to keep off them. And a draw by C shows nothing that could set it off.
+- A clock that C code reads for itself, or that is read under `unrecorded` (`actor_replying_with_native_clock_dies.py`). `checkpoint="every_call"` avoids it.
+- An actor with threads or coroutines has no image with a reply. It gets a pickle, if it can have one and no other call is open.
+- A draw in a library's own thread, while it is imported, by the system call itself, or anywhere but on x86-64 with glibc. A number that is worked out from an address.

@@ -16,8 +16,9 @@ Once such a call had finished, its actor died at the next failure, since no repl
 last 4,096 items. The worker holds back what falls in a saved item's place without being one, and yields that when the saved one comes late (`_worker/items.py`).
 It gives up if a value recurs, or at 256 MB. The tests are `stream_mixes_two_orders.py` and `test_a_stream_has_each_item_once_in_whatever_order_a_rerun_yields`.
 
-Still open: a stream whose *values* rest on something unrecorded begins with one run's and ends with another's, with a warning (`stream_mixes_two_runs.py`). The first run's later
-items died with it, so the only other choice is to end the stream, which `on_divergence="fail"` does. The chaos checker expects that one check to fail, and only for such a stream.
+**Other values.** A stream whose values rested on a C library's entropy began with one run's and ended with another's. Such a draw, or an address in an item, is now
+[noticed](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed), and a savepoint is kept ahead of the next item. That takes 60 ms for each item that follows a draw. The test is `stream_mixes_two_runs.py`.
 
-A savepoint ahead of each item was tried, and is right, but took 0.1 s an item on a crowded machine. Nothing shows which generators need it: OpenSSL draws from a pool in its own memory, with no system call.
-Short of that no engine can do better, since the token that the next item must carry was in no place but that memory and the items, whose meaning it does not know.
+Still open: the same with what is not noticed, such as a clock in C, or in a generator that can have no savepoint. It goes on with a warning (`stream_mixes_two_times.py`). The first run's later
+items died with it, so the only other choice is to end the stream, which `on_divergence="fail"` does. The chaos checker expects that one check to fail, and only for such a stream.
+A savepoint ahead of every item of every generator was tried, and is right where one can be had, but holds them all to ten or twenty items a second.

@@ -372,6 +372,27 @@ class Tape:
     def discard_past(self) -> None: ...
 
 @final
+class Noise:
+    """What no replay would repeat: entropy that native code has drawn, or an address in a value that is given away."""
+
+    @staticmethod
+    def watch() -> None:
+        """For the template. Native draws are noticed only on x86-64 with glibc, and only in Python's threads."""
+
+    @staticmethod
+    def ahead_of_outputs(take_savepoint: Callable[[], object]) -> None:
+        """It is called ahead of each submission and each item, while there is noise that has not been taken."""
+
+    @staticmethod
+    def set_ignored(is_ignored: bool) -> bool:
+        """For this thread's native draws. Returns whether they were ignored before."""
+
+    @staticmethod
+    def note() -> None: ...
+    @staticmethod
+    def take(results: Sequence[Outgoing | Failure] = ()) -> bool:
+        """Whether there has been any since last time, or is any in these."""
+
 class Recorder:
     """Each call is for the calling thread's step and branch, or its tape. With none, nothing is recalled or recorded.
 

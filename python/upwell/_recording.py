@@ -9,10 +9,12 @@ import functools
 import hashlib
 import pickle
 import sys
+import threading
 from collections.abc import Callable
 from typing import Any, ParamSpec, TypeVar
 
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
+from upwell._process import process
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -24,20 +26,34 @@ told: dict[tuple[str, Any], Any] = {}
 def unrecorded() -> _Unrecorded:
     """Keeps what this thread reads from clocks, entropy and files out of the cluster's log. It is also a decorator.
 
-    Use it for secrets, and for timings that a replay must not repeat. A replay reads these afresh, so it differs if
-    they decide a call or an actor's reply.
+    Use it for secrets, and for timings that a replay must not repeat. A replay reads clocks and files afresh, so it
+    differs if they decide a call or an actor's reply. An actor that draws entropy here is checkpointed with its reply.
     """
     return _Unrecorded() if sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.") else _UsersUnrecorded()
+
+
+class _Pause(threading.local):
+    hides_noise = False
+    """The innermost `unrecorded` is an actor's own. A task is not saved for one, since its secret would be with it."""
+
+
+pause = _Pause()
 
 
 class _Unrecorded:
     """Not a generator, which would keep a function that it decorates from being pickled."""
 
+    _is_users = False
+
     def __enter__(self) -> None:
-        self._was_paused = Recorder.set_paused(True)
+        hides_noise = self._is_users and process.actor is not None
+        self._before = Recorder.set_paused(True), Noise.set_ignored(not hides_noise), pause.hides_noise
+        pause.hides_noise = hides_noise
 
     def __exit__(self, *_: object) -> None:
-        Recorder.set_paused(self._was_paused)
+        was_paused, was_ignored, pause.hides_noise = self._before
+        Recorder.set_paused(was_paused)
+        Noise.set_ignored(was_ignored)
 
     def __call__(self, function: Callable[P, T]) -> Callable[P, T]:
         @functools.wraps(function)
@@ -49,6 +65,8 @@ class _Unrecorded:
 
 
 class _UsersUnrecorded(_Unrecorded):
+    _is_users = True
+
     def __enter__(self) -> None:
         Recorder.note_unrecorded()
         super().__enter__()

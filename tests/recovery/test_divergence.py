@@ -345,9 +345,9 @@ def test_a_submitted_script_goes_on_and_its_warning_reaches_whoever_waits(testbe
     script = tmp_path / "script.py"
     script.write_text(f"""
 import ctypes, os, ray
-libc, word = ctypes.CDLL(None), ctypes.c_uint64()
-libc.getrandom(ctypes.byref(word), 8, 0)
-ray.get(ray.remote(abs).remote(word.value))
+libc, now = ctypes.CDLL(None), (ctypes.c_long * 2)()
+libc.clock_gettime(0, now)
+ray.get(ray.remote(abs).remote(now[1]))
 if libc.mkdir({bytes(tmp_path / "ran")!r}, 0o700) == 0:
     os.kill(os.getpid(), 9)
 print("done")

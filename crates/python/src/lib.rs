@@ -7,6 +7,7 @@ mod claims;
 mod host;
 mod images;
 mod inputs;
+mod noise;
 mod order;
 mod payload;
 mod performer;
@@ -52,6 +53,7 @@ mod _native {
             ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks,
             hash_none_by_constant, number_plain_objects,
         },
+        noise::Noise,
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},
         performer::Performer,

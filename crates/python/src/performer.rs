@@ -8,6 +8,7 @@ use upwell_client as client;
 use upwell_protocol::{Digest, ObjectId, TaskId, watch::Remark};
 
 use crate::host::OrRaise;
+use crate::noise;
 use crate::payload::Source;
 use crate::refs::{ObjectRef, id_bytes};
 use crate::session::Session;
@@ -66,6 +67,7 @@ impl Performer {
         item: Option<&Bound<'py, PyAny>>,
         so_far: Option<[u8; 16]>,
     ) -> PyResult<Bound<'py, PyBytes>> {
+        item.map_or(Ok(()), noise::save_ahead_of)?;
         let session = self.0.get();
         let source = item.map(|item| Source::new(Some(&session.client), item)).transpose()?;
         let (item, so_far) = (source.as_ref().map(Source::outgoing), so_far.map(Digest).unwrap_or_default());

@@ -14,7 +14,7 @@ use crate::host::{Interpreter, OrRaise, call_or_stay};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{inputs, order, recipe::Recipe, title};
+use crate::{inputs, noise, order, recipe::Recipe, title};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -107,6 +107,7 @@ impl Session {
         subject: Option<u16>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
+        noise::save_ahead_of(args)?;
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
         let made =
             self.client.submit_about(&self.host(py), &recipe.0, &self.source(args)?.outgoing(), &needs.ids, subject);
@@ -124,6 +125,7 @@ impl Session {
     }
 
     fn put(&self, py: Python, payload: &Bound<PyAny>) -> PyResult<ObjectRef> {
+        noise::look_at(payload);
         self.client.put(&self.host(py), &self.source(payload)?.outgoing()).map(ObjectRef).or_raise()
     }
 

@@ -19,7 +19,7 @@ import time
 from typing import NoReturn
 
 from upwell import _launch, _native
-from upwell._worker import classes, exits, imports, inputs, randomness
+from upwell._worker import classes, exits, imports, inputs, noise, randomness
 from upwell._worker.checkpoints import origins
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
@@ -131,6 +131,7 @@ def preload() -> None:
     imports.note_reads()
     inputs.install()
     randomness.install()
+    noise.install()
     origins.pass_over_preloaded()
     # Otherwise each worker's first collection would write to, and so copy, every page that holds an object.
     gc.collect()

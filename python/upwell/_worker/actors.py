@@ -54,6 +54,8 @@ class HostedActor:
     _is_held_to_pickles = False
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
+    has_unsaved_noise = False
+    """Its calls overlap, so the checkpoint goes with the next reply that is alone."""
     is_replying = has_begun_hooks = _has_named_cost = False
 
     def __init__(
@@ -235,6 +237,9 @@ class HostedActor:
             )
         return True
 
+    def is_due_for_noise(self, run: Run) -> bool:
+        return not run.deterministic and not self.settings.keeps_no_history and self.inputs.is_saveable
+
     def is_due_at_birth(self, run: Run) -> bool:
         """Whether its constructor's reply needs a checkpoint."""
         self.look_for_shared_files()
@@ -288,6 +293,7 @@ class HostedActor:
 
     def start_afresh(self) -> None:
         """A checkpoint is being taken."""
+        self.has_unsaved_noise = False
         if self.background:
             self.background.start_afresh()
         if self.overlap:

@@ -13,6 +13,7 @@ from upwell import _drill, _errors
 from upwell._interface import ActorExit
 from upwell._native import (
     Checkpoint,
+    Noise,
     ObjectRef,
     PastTurns,
     Performer,
@@ -43,7 +44,7 @@ if TYPE_CHECKING:
     from upwell._worker.performance import Outcome
 
 
-_is_worth_a_look = Recorder.is_worth_a_look
+_is_worth_a_look, _take_noise = Recorder.is_worth_a_look, Noise.take
 
 
 class Worker:
@@ -145,13 +146,16 @@ class Worker:
             process.actor.clean_up()
         self._output.finish_lines()
 
-    def is_saved_with_reply(self, run: Run) -> bool:
+    def is_saved_with_reply(self, run: Run, outcome: Outcome) -> bool:
         """For a concurrent actor's threads, as are the next two."""
         actor = process.actor
         assert actor is not None
         if gpus.are_present:
             actor.look_for_gpu()
-        return actor.uses_gpu and not run.finished and actor.is_due_for_gpu(run)
+        if _take_noise(outcome[0] if outcome[1] is None else ()) and actor.is_due_for_noise(run):
+            actor.has_unsaved_noise = True
+        is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable
+        return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
 
     def finish_lines(self) -> None:
         self._output.finish_lines()
@@ -229,6 +233,8 @@ class Worker:
                 actor.is_due_at_birth(run) if kind == "constructor" else made.has_news and actor.look_for_shared_files()
             )
             is_due = is_due or actor.settings.checkpoint == "every_call"
+            if _take_noise(results if digest_of is None else ()) and not is_due:
+                is_due = actor.is_due_for_noise(run)
             if self._probe is not None and not is_due:
                 is_due = self._probe.wants_checkpoint(actor)
             if actor.uses_gpu and not is_due:
@@ -245,6 +251,7 @@ class Worker:
                 checkpoint = actor.save_for_reply()
         else:
             randomness.end_task()
+            _take_noise()
             if self.snapshots.is_in_use:
                 self.snapshots.end_task(run)
             told.clear()

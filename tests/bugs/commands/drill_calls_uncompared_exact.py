@@ -12,9 +12,7 @@ PROGRAM = """
     import upwell as ray
 
     def move(self, name, step):
-        noise = ctypes.c_uint32()
-        ctypes.CDLL(None).getrandom(ctypes.byref(noise), 4, 0)
-        self.position += noise.value
+        self.position += ctypes.CDLL(None).clock()
         trace = os.open("trace", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         os.write(trace, f"{name} {step} {self.position}\\n".encode())
         os.close(trace)

@@ -19,9 +19,7 @@ PROGRAM = """
     from shapes import Point
 
     def noise():
-        word = ctypes.c_uint32()
-        ctypes.CDLL(None).getrandom(ctypes.byref(word), 4, 0)
-        return word.value
+        return ctypes.CDLL(None).clock()
 
     def steady(_):
         return datetime.date(2020, 1, 1), {(1, 2), (3, 4)}, Point(1), pathlib.Path("a"), threading.Lock(), iter([1])

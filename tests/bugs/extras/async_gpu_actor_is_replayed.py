@@ -1,7 +1,8 @@
 # Bug G14: fixed.
 """An async actor with a GPU adds numbers up, and its worker dies. Its calls are run again, and a GPU adds in another
-order each time, for which unrecorded entropy stands in here. It should have the sum that it acknowledged."""
+order each time, for which an unrecorded clock stands in here. It should have the sum that it acknowledged."""
 
+import unseen
 from _tools import *
 
 
@@ -10,8 +11,7 @@ class Sums:
     total = 0
 
     async def step(self):
-        with ray.unrecorded():
-            self.total += int.from_bytes(os.urandom(8), "little")
+        self.total += int.from_bytes(unseen.noise(8), "little")
 
     async def read(self):
         return self.total

@@ -2,8 +2,7 @@
 """A script's machine freezes, and its actor's room goes to another program's actor, which must give it back. That one
 met no failure, yet its worker was just ended, and it died of noise that no replay repeats. It should keep its state."""
 
-import _ssl
-
+import unseen
 from _tools import *
 
 SCRIPT = """
@@ -30,7 +29,7 @@ SCRIPT = """
 @ray.remote(resources={"camera": 1}, num_cpus=0)
 class Server:
     def __init__(self):
-        self.noise = _ssl.RAND_bytes(8).hex()
+        self.noise = unseen.noise(8).hex()
 
     def read(self):
         return self.noise

@@ -1,9 +1,8 @@
 # Bug G14: open.
 """An actor with a GPU keeps a generator, and its worker dies. Its calls are run again, and a GPU adds in another order
-each time, for which OpenSSL's entropy stands in here. It should have the sum that it acknowledged."""
+each time, for which an unrecorded clock stands in here. It should have the sum that it acknowledged."""
 
-import _ssl
-
+import unseen
 from _tools import *
 
 
@@ -13,7 +12,7 @@ class Sums:
         self.total, self.sizes = 0, (8 for _ in range(100))
 
     def step(self):
-        self.total += int.from_bytes(_ssl.RAND_bytes(next(self.sizes)), "little")
+        self.total += int.from_bytes(unseen.noise(next(self.sizes)), "little")
 
     def read(self):
         return self.total

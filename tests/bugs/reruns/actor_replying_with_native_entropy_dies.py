@@ -1,32 +1,71 @@
-# Bug R8: open.
-"""An actor hands out tokens that a C library drew. After a node kill it is dead for good. It should come back with the
-20 tokens that it had handed out."""
+# Bug R8: fixed.
+"""Each of some actors hands out tokens that a C library drew, or it drew under `unrecorded`, or that are addresses.
+After the deaths of a node and of their workers they are dead for good. They should have the tokens that they gave."""
 
 import _ssl
+import ctypes
+import secrets
 
 from _tools import *
 
 
-@ray.remote
 class Sessions:
     def __init__(self):
         self.tokens = []
 
     def open(self):
-        self.tokens.append(_ssl.RAND_bytes(8))
+        self.tokens.append(self.draw())
         return self.tokens[-1]
 
-    def count(self, tokens):
-        return len(set(self.tokens) & set(tokens))
+    def all(self):
+        return self.tokens
+
+
+class OpenSsl(Sessions):
+    def draw(self):
+        return _ssl.RAND_bytes(8)
+
+
+class Kernel(Sessions):
+    def draw(self):
+        ctypes.CDLL(None).getrandom(token := ctypes.create_string_buffer(8), 8, 0)
+        return token.raw
+
+
+class Secret(Sessions):
+    def draw(self):
+        with ray.unrecorded():
+            return secrets.token_hex()
+
+
+class Repr(Sessions):
+    def draw(self):
+        return f"opened by {self} for {object()}"
+
+
+class Address(Sessions):
+    def draw(self):
+        return id(self.tokens)
+
+
+class Async(Sessions):
+    async def open(self):
+        self.tokens.append(repr(object()))
+        return self.tokens[-1]
 
 
 def main():
     start()
-    sessions = Sessions.remote()
-    node = node_of("actors", "Sessions")
-    tokens = [get(sessions.open.remote()) for _ in range(20)]
-    kill(node)
-    return differs(answer(sessions.count.remote(tokens)), 20)
+    actors = [ray.remote(num_cpus=0)(cls).remote() for cls in Sessions.__subclasses__()]
+    rounds = [get([actor.open.remote() for actor in actors]) for _ in range(3)]
+    kill(node_of("actors", "OpenSsl"))
+    rounds += [answer([actor.open.remote() for actor in actors]) for _ in range(2)]
+    for actor in () if CONTROL else actors:
+        ray.kill(actor, no_restart=False)
+    kept = [answer(actor.all.remote()) for actor in actors]
+    return differs(
+        [[tokens[place] for tokens in rounds] == own for place, own in enumerate(kept)], [True] * len(actors)
+    )
 
 
 run(main)

@@ -1,9 +1,8 @@
 # Bug R2: open.
-"""A task gives each of 60 children a token that a C library drew, and another task's result, a list of actors. Nothing
+"""A task gives each of 60 children a token that nothing records, and another task's result, a list of actors. Nothing
 shows that they call one, so after a node kill the early ones run anew, and the actor has their rows twice."""
 
-import _ssl
-
+import unseen
 from _tools import *
 
 
@@ -28,7 +27,7 @@ def write(sinks, row, token):
 def load(sink):
     sinks = ray.remote(lambda sinks: sinks).remote([sink])
     for row in range(60):
-        ray.get(write.remote(sinks, row, _ssl.RAND_bytes(16)))
+        ray.get(write.remote(sinks, row, unseen.noise(16)))
         time.sleep(0.04)
 
 

@@ -1,9 +1,8 @@
 # Bug R2: fixed.
-"""A task gives each of 60 children a token that a C library drew, and a ref to a list of actors. Nothing shows that the
+"""A task gives each of 60 children a token that nothing records, and a ref to a list of actors. Nothing shows that the
 children call one, so after a node kill the early ones run anew, and the actor has their rows twice."""
 
-import _ssl
-
+import unseen
 from _tools import *
 
 
@@ -28,7 +27,7 @@ def write(sinks, row, token):
 def load(sink):
     sinks = ray.put([sink])
     for row in range(60):
-        ray.get(write.remote(sinks, row, _ssl.RAND_bytes(16)))
+        ray.get(write.remote(sinks, row, unseen.noise(16)))
         time.sleep(0.04)
 
 

@@ -1,9 +1,8 @@
 # Bug R2: fixed.
-"""A task gives each of 60 children a token that a C library drew, and each child adds a row to an actor. After a node
+"""A task gives each of 60 children a token that nothing records, and each child adds a row to an actor. After a node
 kill the early children run anew, and the actor has their rows twice."""
 
-import _ssl
-
+import unseen
 from _tools import *
 
 
@@ -27,7 +26,7 @@ def write(sink, row, token):
 @ray.remote
 def load(sink):
     for row in range(60):
-        ray.get(write.remote(sink, row, _ssl.RAND_bytes(16)))
+        ray.get(write.remote(sink, row, unseen.noise(16)))
         time.sleep(0.04)
 
 

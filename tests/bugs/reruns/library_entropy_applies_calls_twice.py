@@ -1,10 +1,9 @@
 # Bug R2: fixed.
-"""A task logs 60 steps to an actor, each with a 1 MB sample that a C library drew. After a node kill the actor has
+"""A task logs 60 steps to an actor, each with a 1 MB sample that nothing records. After a node kill the actor has
 the early steps twice. It should have each step once, with either attempt's sample."""
 
+import unseen
 from _tools import *
-
-import _ssl
 
 
 @ray.remote
@@ -23,7 +22,7 @@ class Metrics:
 def train(metrics):
     for step in range(60):
         time.sleep(0.04)
-        ray.get(metrics.log.remote(step, np.frombuffer(_ssl.RAND_bytes(1 << 20), "uint8")))
+        ray.get(metrics.log.remote(step, np.frombuffer(unseen.noise(1 << 20), "uint8")))
     return "done"
 
 

@@ -2,9 +2,8 @@
 """A task gives a fresh session ID to a child in `env_vars`. Its re-run has another ID, but is given the result of
 the child that had the first, with no warning. The two should agree, on either attempt's ID."""
 
+import unseen
 from _tools import *
-
-import _ssl
 
 
 @ray.remote
@@ -14,7 +13,7 @@ def tag_output():
 
 @ray.remote
 def launch():
-    session = _ssl.RAND_bytes(4).hex()
+    session = unseen.noise(4).hex()
     tag = ray.get(tag_output.options(runtime_env={"env_vars": {"SESSION": session}}).remote())
     time.sleep(4)
     return tag, session

@@ -1,9 +1,8 @@
 # Bug R2: fixed.
-"""A task sends an actor 60 short codes that a C library drew. A re-run takes a short string, or a small integer, for
+"""A task sends an actor 60 short codes that nothing records. A re-run takes a short string, or a small integer, for
 the name of another row, so after a node kill the actor has about 90."""
 
-import _ssl
-
+import unseen
 from _tools import *
 
 
@@ -22,7 +21,7 @@ class Sink:
 @ray.remote
 def issue(sink):
     for _ in range(60):
-        ray.get(sink.add.remote(_ssl.RAND_bytes(4).hex()))
+        ray.get(sink.add.remote(unseen.noise(4).hex()))
         time.sleep(0.04)
 
 

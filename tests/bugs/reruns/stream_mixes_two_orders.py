@@ -1,15 +1,14 @@
 # Bug R9: fixed.
-"""A generator task yields 60 numbers in an order that a C library drew. After a node kill its reader has half of one
+"""A generator task yields 60 numbers in an order that nothing records. After a node kill its reader has half of one
 order and half of another, and so some numbers twice. It should have each once."""
 
-import _ssl
-
+import unseen
 from _tools import *
 
 
 @ray.remote
 def deal():
-    for number in sorted(range(60), key=lambda _: _ssl.RAND_bytes(8)):
+    for number in sorted(range(60), key=lambda _: unseen.noise(8)):
         time.sleep(0.05)
         yield number
 

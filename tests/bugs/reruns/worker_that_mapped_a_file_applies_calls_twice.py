@@ -2,8 +2,7 @@
 """A task sends an actor 20 readings that cannot be replayed, from a worker in which an earlier task has mapped a file.
 That worker dies after five. The next takes the same line for another call site, and the actor has 25."""
 
-import _ssl
-
+import unseen
 from _tools import *
 
 
@@ -30,7 +29,7 @@ def feed(sink, gate):
     for number in range(20):
         while number == 5 and not ray.get(gate.all.remote()):
             time.sleep(0.05)
-        ray.get(sink.add.remote(number, _ssl.RAND_bytes(16)))
+        ray.get(sink.add.remote(number, unseen.noise(16)))
 
 
 def main():

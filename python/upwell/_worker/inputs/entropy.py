@@ -11,7 +11,8 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
+from upwell._recording import pause
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import sites
 
@@ -61,6 +62,8 @@ def _record(name: str) -> None:
     def read(size: int, *flags: int, **keywords: int) -> Any:
         if frame := sites.caller():
             return draw(sites.at(frame, name, size), size)
+        if pause.hides_noise:
+            Noise.note()
         return fresh(size) if _inherited else real(size, *flags, **keywords)
 
     setattr(os, name, sites.replace(posix, name, read))
@@ -74,6 +77,8 @@ def _record_seeding() -> None:
             a = int.from_bytes(draw(sites.at(sys._getframe(1), "seed"), _SEED_BYTES), "little")
         elif a is None and _inherited:
             a = int.from_bytes(fresh(_SEED_BYTES), "little")
+        elif a is None and pause.hides_noise:
+            Noise.note()
         real(self, a, version)
 
     sites.replace(random.Random, "seed", seed)

@@ -13,11 +13,12 @@ import os
 import re
 import select
 import sys
+import threading
 import time
 from typing import TYPE_CHECKING, Any
 
 from upwell import _native
-from upwell._native import Capturer, Performer, Recorder, SessionLost
+from upwell._native import Capturer, Noise, Performer, Recorder, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
@@ -63,7 +64,7 @@ class Snapshotter:
         self._pace = Pace()
         self._has_no_pickle = False
         self._pickled_s = 0.0
-        self._is_capturing = False
+        self._is_capturing = self._is_for_noise = False
         self._step: tuple[bytes, float] | None = None
         """The last that was found to be long, and when."""
         self._made = 0
@@ -75,6 +76,7 @@ class Snapshotter:
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
+            Noise.ahead_of_outputs(self._take_for_noise)
 
     def obstacle(self) -> str | None:
         """Why this process can have no snapshots, if that is known without trying one."""
@@ -170,10 +172,35 @@ class Snapshotter:
         with unrecorded(), native_reads.unseen():
             is_small = not self.obstacle() and memory.own_bytes() <= max_bytes
         if run and is_small:
-            if self._step is None or self._step[0] != run.id:
-                self._step = run.id, time.monotonic()
-            self.is_in_use = True
-            self.with_reply(run)
+            self._take_at_once(run)
+
+    def _take_for_noise(self) -> None:
+        """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""
+        run, actor = thread.run, process.actor
+        if (
+            run is None
+            or run.deterministic
+            or run.finished
+            or threading.current_thread() is not threading.main_thread()
+        ):
+            return
+        if actor and not (hasattr(actor, "settings") and actor.has_images_with_replies()):
+            return
+        if self._is_capturing or self._pace.failures >= _FAILURES_BEFORE_PICKLES or self.obstacle():
+            return
+        Noise.take()
+        self._is_for_noise = True
+        try:
+            if not self._take_at_once(run):
+                Noise.note()
+        finally:
+            self._is_for_noise = False
+
+    def _take_at_once(self, run: Run) -> bool:
+        if self._step is None or self._step[0] != run.id:
+            self._step = run.id, time.monotonic()
+        self.is_in_use = True
+        return self.with_reply(run)
 
     def _await_writer(self) -> None:
         while self._is_busy():
@@ -341,7 +368,7 @@ class Snapshotter:
         if is_mishap and self._pace.failures < _QUIET_MISHAPS:
             return
         is_young = self._step is None or time.monotonic() - self._step[1] < _QUIET_TASK_S
-        if str(reason) == _TURNED_OFF or (process.actor is None and is_young):
+        if str(reason) == _TURNED_OFF or (is_young and (process.actor is None or self._is_for_noise)):
             return
         if run is None:
             assert process.actor is not None

@@ -1,0 +1,141 @@
+//! Notices that a library's native code draws entropy.
+//!
+//! To record it would put every key of TLS in the log, and would not make a pool repeat itself, since OpenSSL stirs the
+//! time and the PID into its own. But it asks for the PID at each draw, to see whether it has been forked, and that shows.
+//!
+//! A library may make these calls in a signal's handler or in its allocator, so they are only noted, without a lock.
+
+use std::ffi::{CStr, c_void};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
+
+use pyo3::ffi;
+
+const MAX_CALLERS: usize = 256;
+
+/// What has been done from one place, as bits. These two are cleared by each look...
+const DREW: u8 = 1;
+const ASKED_PID: u8 = 2;
+/// ...and this is not. What was drawn is fit to be a key, or the seed of a pool.
+const MAY_HAVE_POOL: u8 = 4;
+
+/// A place in native code that calls one of the watched functions.
+struct Caller {
+    address: AtomicUsize,
+    deeds: AtomicU8,
+    library: OnceLock<Option<usize>>,
+}
+
+static CALLERS: [Caller; MAX_CALLERS] =
+    [const { Caller { address: AtomicUsize::new(0), deeds: AtomicU8::new(0), library: OnceLock::new() } }; MAX_CALLERS];
+static HAS_NEWS: AtomicBool = AtomicBool::new(false);
+/// The first use of a thread-local variable may allocate, and that of a key does not.
+static IS_IGNORED: OnceLock<libc::pthread_key_t> = OnceLock::new();
+
+#[derive(Clone, Copy)]
+#[repr(usize)]
+#[allow(dead_code, reason = "only a stub names one, and not every processor has stubs")]
+pub enum Function {
+    GetRandom,
+    GetEntropy,
+    Syscall,
+    GetPid,
+    Open,
+    OpenAt,
+    /// One whose every call is a draw.
+    Generator,
+}
+
+pub fn watch() {
+    let mut key = 0;
+    // SAFETY: it writes only to the variable that it is given.
+    if unsafe { libc::pthread_key_create(&mut key, None) } == 0 && IS_IGNORED.set(key).is_ok() {
+        #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+        super::rebinding::install();
+    }
+}
+
+pub fn is_watching() -> bool {
+    IS_IGNORED.get().is_some()
+}
+
+fn is_ignored() -> bool {
+    // SAFETY: the key is never deleted.
+    IS_IGNORED.get().is_none_or(|key| !unsafe { libc::pthread_getspecific(*key) }.is_null())
+}
+
+pub fn set_ignored(is_ignored_now: bool) -> bool {
+    let (was_ignored, mark) = (is_ignored(), std::ptr::without_provenance(is_ignored_now.into()));
+    // SAFETY: as above, and the mark is never followed.
+    IS_IGNORED.get().inspect(|key| _ = unsafe { libc::pthread_setspecific(**key, mark) });
+    was_ignored
+}
+
+/// Runs just ahead of the function itself. It leaves `errno` alone.
+#[allow(dead_code, reason = "as for `Function`")]
+pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller: usize) {
+    let draw = |flags: usize| if flags as u32 == 0 { DREW | MAY_HAVE_POOL } else { DREW };
+    let mut deeds = match function {
+        Function::GetRandom => draw(arguments[2]),
+        Function::GetEntropy => draw(0),
+        Function::Syscall if arguments[0] == libc::SYS_getrandom as usize => draw(arguments[3]),
+        Function::GetPid => ASKED_PID,
+        Function::Open if is_device_of_entropy(arguments[0]) => DREW,
+        Function::OpenAt if is_device_of_entropy(arguments[1]) => DREW,
+        Function::Generator => DREW,
+        _ => return,
+    };
+    // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
+    // SAFETY: it only reads a key of the thread's.
+    if is_ignored() || unsafe { ffi::PyGILState_GetThisThreadState() }.is_null() {
+        deeds &= MAY_HAVE_POOL;
+    }
+    let claim = |it: &&Caller| match it.address.load(Relaxed) {
+        0 => it.address.compare_exchange(0, caller, Relaxed, Relaxed).map_or_else(|other| other == caller, |_| true),
+        known => known == caller,
+    };
+    if let Some(caller) = (deeds != 0).then(|| CALLERS.iter().find(claim)).flatten() {
+        caller.deeds.fetch_or(deeds, Relaxed);
+        HAS_NEWS.store(true, Relaxed);
+    }
+}
+
+fn is_device_of_entropy(path: usize) -> bool {
+    // SAFETY: whoever opens a file names it by a C string.
+    path != 0 && [c"/dev/urandom", c"/dev/random"].contains(&unsafe { CStr::from_ptr(path as *const _) })
+}
+
+/// Whether there has been a draw since last time.
+pub fn take() -> bool {
+    if !HAS_NEWS.swap(false, Relaxed) {
+        return false;
+    }
+    let callers = || CALLERS.iter().take_while(|it| it.address.load(Relaxed) != 0).filter(|it| it.library().is_some());
+    let has_pool = |library| callers().any(|it| it.library() == library && it.deeds.load(Relaxed) & MAY_HAVE_POOL != 0);
+    let mut has_drawn = false;
+    for caller in callers() {
+        let deeds = caller.deeds.fetch_and(MAY_HAVE_POOL, Relaxed);
+        has_drawn |= deeds & DREW != 0 || (deeds & ASKED_PID != 0 && has_pool(caller.library()));
+    }
+    has_drawn
+}
+
+impl Caller {
+    /// None for the interpreter, whose draws are recorded, and for the engine.
+    fn library(&self) -> Option<usize> {
+        *self.library.get_or_init(|| {
+            let own = [ffi::Py_IsInitialized as *const c_void, take as *const c_void].map(library_at);
+            Some(library_at(self.address.load(Relaxed) as *const c_void)).filter(|it| !own.contains(it))
+        })
+    }
+}
+
+/// Where it begins, or 0 for code that is in none.
+pub fn library_at(address: *const c_void) -> usize {
+    // SAFETY: all zeros is a valid answer, and only that is written to.
+    unsafe {
+        let mut found: libc::Dl_info = std::mem::zeroed();
+        libc::dladdr(address, &mut found);
+        found.dli_fbase.addr()
+    }
+}
