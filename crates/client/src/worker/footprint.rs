@@ -70,7 +70,8 @@ impl Footprint {
 /// Reads, and bytes written. The kernel counts those of ended threads and children too.
 fn unknown() -> Option<(u64, u64)> {
     let (mut file, mut text) = (File::open("/proc/self/io").ok()?, [0; 512]);
-    let (length, known_reads) = (file.read(&mut text), KNOWN_READS.fetch_add(1, Relaxed) + cores::all_own_reads());
+    let (length, known_reads) =
+        (file.read(&mut text), KNOWN_READS.fetch_add(1, Relaxed).wrapping_add(cores::all_own_reads()));
     let counters = str::from_utf8(&text[..length.ok()?]).ok()?;
     let count = |name| counters.lines().find_map(|line| line.strip_prefix(name))?.parse::<u64>().ok();
     Some((
