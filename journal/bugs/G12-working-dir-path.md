@@ -3,11 +3,13 @@
 It was unpacked under `TMPDIR`, which a batch system sets differently on each machine. An actor that had kept a path or an open
 file could not go on elsewhere. Now it is always under `/tmp`.
 
-Test: `tests/bugs/extras/working_dir_moves_under_an_actor.py`.
+The path still differed if the user's ID did, or on a machine where the usual name in `/tmp` was taken and the folder was under `~/.upwell`
+([X3](X3-temporary-names.md)). So a checkpoint says where the folder was, and a restore unpacks it there too, if no other user controls that place.
+
+Tests: `working_dir_moves_under_an_actor.py` and `working_dir_moves_from_a_taken_name.py` in `tests/bugs/extras`.
 
 ## Still open
 
-The path differs if the user's ID does, or on a machine where the usual name in `/tmp` is taken and the folder is under `~/.upwell`
-([X3](X3-temporary-names.md)). An actor that has kept the path then fails to find its file:
-`tests/bugs/extras/working_dir_moves_from_a_taken_name.py`. No name in a shared folder can be had for sure on every machine, since
+An actor that has kept the path fails to find its file on a machine where another user has taken that name:
+`working_dir_moves_to_a_taken_name.py`. No name in a shared folder can be had for sure on every machine, since
 another user can see it on one and take it on the next. It needs a mount namespace for each worker, which many systems forbid.

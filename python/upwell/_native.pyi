@@ -41,6 +41,9 @@ step, `refs` are already held on its lease. The engine's own `Value::done()` rea
 def main(argv: list[str], launcher: str) -> int:
     """Runs the `upwell` command and returns its exit status. `argv[0]` is the program's name. See `_launch.py`."""
 
+def make_private_folder(folder: str) -> None:
+    """Raises `OSError` if another user has any control of it."""
+
 def scratch_folder(shared: str, kind: str) -> str:
     """Makes `upwell-KIND-UID` in `shared`, for this user alone. If another has taken that, it is `~/.upwell/KIND`."""
 

@@ -81,6 +81,11 @@ mod _native {
     }
 
     #[pyfunction]
+    fn make_private_folder(folder: PathBuf) -> io::Result<()> {
+        upwell_link::private::open_folder(&folder).map(drop)
+    }
+
+    #[pyfunction]
     fn running_here() -> Option<String> {
         upwell_cli::running_here()
     }

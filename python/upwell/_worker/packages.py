@@ -17,7 +17,7 @@ import zipfile
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from upwell._native import scratch_folder
+from upwell._native import make_private_folder, scratch_folder
 from upwell._objects import value_of
 from upwell._process import process
 from upwell.exceptions import RuntimeEnvSetupError
@@ -47,9 +47,9 @@ _in_use = _InUse()
 process.snapshot_hooks.append(_in_use)
 
 
-def folder_of(package: Package, job: str, session: Session) -> str:
+def folder_of(package: Package, job: str, session: Session, shelf: Path | None = None) -> str:
     try:
-        folder = _shelf() / f"{job}-{package.digest}"
+        folder = (shelf or _shelf()) / f"{job}-{package.digest}"
         while folder not in _in_use and not _lock(folder):
             (payload,) = session.get([package.archive], None)
             _sweep(folder.parent)
@@ -57,6 +57,18 @@ def folder_of(package: Package, job: str, session: Session) -> str:
     except (OSError, zipfile.BadZipFile) as error:
         raise RuntimeEnvSetupError(f"The files of a runtime_env could not be unpacked: {error}") from error
     return str(folder)
+
+
+def shelves() -> list[str]:
+    return sorted({str(folder.parent) for folder in _in_use})
+
+
+def unpack_again(package: Package, job: str, session: Session, earlier_shelves: list[str]) -> None:
+    """For a checkpoint, which has kept its paths. Another user may have taken a shelf's name on this machine."""
+    for shelf in earlier_shelves:
+        with contextlib.suppress(OSError):
+            make_private_folder(shelf)
+            folder_of(package, job, session, Path(shelf))
 
 
 def _shelf() -> Path:

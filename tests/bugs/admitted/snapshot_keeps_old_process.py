@@ -15,6 +15,7 @@ class Simulator:
 
     def step(self):
         assert self.process.memory_info().rss < 4e9
+        assert self.process.is_running() and self.process == psutil.Process() and self.process.cpu_affinity()
         return next(self.episodes)
 
 

@@ -1,6 +1,7 @@
-# Bug G12: open.
-"""An actor keeps the path of a file of its `working_dir`, on a machine where another user has taken the usual
-folder's name. Its node dies, and on the others the files have another path. It should still find it."""
+# Bug G12: fixed.
+"""Two actors keep the path of a file of their `working_dir`, on a machine where another user has taken the usual
+folder's name. Their node dies, and on the others the files had another path. They should still find it, from an
+image and from a pickle."""
 
 from _tools import *
 
@@ -25,12 +26,13 @@ def main():
     os.makedirs(usual := f"/tmp/upwell-packages-{os.getuid()}", 0o700, exist_ok=True)
     taken = "unshare", "--mount", "sh", "-c", f'mount --bind {theirs} {usual} && exec "$@"', "sh"
     node = join(address, "--cpus", 2, "--key-file", f"{DIR}/cluster.key", before=taken, UPWELL_HOME=home)
-    reader = Reader.options(scheduling_strategy=on(node), runtime_env={"working_dir": rows}).remote()
-    get([reader.next.remote() for _ in range(25)])
+    placed = dict(scheduling_strategy=on(node), runtime_env={"working_dir": rows})
+    readers = [Reader.options(**placed, checkpoint=kind).remote() for kind in ("auto", "pickle")]
+    get([reader.next.remote() for _ in range(25) for reader in readers])
     kill(node)
     if not CONTROL:
         shutil.rmtree(home)  # It was on that machine.
-    return differs(answer(reader.next.remote()), 25)
+    return differs(answer([reader.next.remote() for reader in readers]), [25, 25])
 
 
 run(main)

@@ -11,7 +11,8 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
-from upwell._worker.checkpoints import library_settings, origins, process_settings
+from upwell._process import attached
+from upwell._worker.checkpoints import cleanups, library_settings, origins, process_settings
 from upwell._worker.checkpoints.process_settings import Table
 
 _JAX_OPTIONS = (
@@ -29,8 +30,16 @@ class Groundwork(NamedTuple):
     imports: dict[str, str]
     """With their files, in case they were not imported by name."""
     jax_options: dict[str, Any]
+    shelves: list[str]
+    """Where the files of its `runtime_env` were."""
 
     def lay(self) -> None:
+        if self.shelves:
+            from upwell._worker.packages import unpack_again
+
+            program = attached().program
+            for package in filter(None, [program.environment.working_dir, *program.environment.modules]):
+                unpack_again(package, program.job, attached().session, self.shelves)
         for name, value in self.variables.items():
             os.environ.pop(name, None) if value is None else os.environ.update({name: value})
         if self.path is not None:
@@ -61,6 +70,8 @@ class _Setting(NamedTuple):
     write: Callable[[Any, Any], Any]
     calls_back: bool = False
     """It leads to the actor's code, and perhaps to its instance."""
+    cleans_up: bool = False
+    """It may let go of what hooks for pickling have made anew."""
 
 
 def _plain(module: str, getter: str, setter: str) -> _Setting:
@@ -88,6 +99,19 @@ def _write_loggers(logging: Any, saved: dict[str, Any]) -> None:
 def _write_warnings(warnings: Any, filters: list[Any]) -> None:
     warnings.resetwarnings()
     warnings.filters[:] = filters
+
+
+def _read_filters(warnings: Any) -> Table:
+    """An unknown library adds those for its own categories again."""
+    return Table({it: None for it in warnings.filters if origins.is_known(it[2]) or origins.is_users(it[2])})
+
+
+def _add_filters(warnings: Any, saved: Table) -> None:
+    _write_warnings(warnings, [*(it for it in saved if it not in warnings.filters), *warnings.filters])
+
+
+def _read_reducers(copyreg: Any) -> Table:
+    return Table({kind: it for kind, it in copyreg.dispatch_table.copy().items() if origins.is_users(it)})
 
 
 def _read_environments(gymnasium: Any) -> dict[str, Any]:
@@ -159,6 +183,10 @@ _SETTINGS = [
         lambda signal, blocked: signal.pthread_sigmask(signal.SIG_SETMASK, blocked),
     ),
     _Setting("signal", process_settings.read_timers, process_settings.write_timers, calls_back=True),
+    _Setting("warnings", _read_filters, _add_filters),
+    _Setting("copyreg", _read_reducers, lambda copyreg, saved: copyreg.dispatch_table.update(saved), calls_back=True),
+    _Setting("atexit", cleanups.read_exit_hooks, cleanups.write_exit_hooks, calls_back=True, cleans_up=True),
+    _Setting("weakref", cleanups.read_finalizers, cleanups.write_finalizers, calls_back=True, cleans_up=True),
 ]
 
 
@@ -167,6 +195,7 @@ class Ambient:
     machine's."""
 
     def __init__(self) -> None:
+        cleanups.watch()
         self._variables = _variables().copy()
         self._path, self._directory = sys.path[:], _directory()
         self._settings = _read_settings()
@@ -180,15 +209,17 @@ class Ambient:
         directory = None if _directory() == self._directory else _directory()
         config = getattr(sys.modules.get("jax"), "config", None)
         options = {name: value for name in _JAX_OPTIONS if (value := getattr(config, name, None)) is not None}
-        return Groundwork(changed, path, directory, imports, options)
+        shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.packages")) else []
+        return Groundwork(changed, path, directory, imports, options, shelves)
 
-    def settings(self, *, with_callbacks: bool) -> dict[int, Any]:
+    def settings(self, *, with_callbacks: bool, with_cleanups: bool) -> dict[int, Any]:
         """An actor that restores itself sets its own, for its new instance."""
         before = self._settings
         found = {place: now for place, now in _read_settings().items() if place not in before or before[place] != now}
         for place in found.keys() & before.keys():
             if type(found[place]) is Table:
-                found[place] = {key: it for key, it in found[place].items() if before[place].get(key) != it}
+                found[place] = {key: it for key, it in found[place].items() if before[place].get(key, ...) != it}
+        found = {place: it for place, it in found.items() if with_cleanups or not _SETTINGS[place].cleans_up}
         return {place: it for place, it in found.items() if with_callbacks or not _SETTINGS[place].calls_back}
 
     @staticmethod

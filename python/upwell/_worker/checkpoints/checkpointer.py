@@ -134,7 +134,9 @@ class Checkpointer:
         while has_grown:  # What is in the state may reach more than the actor's class does.
             variables = self._variables.to_save(is_lenient=self._saves_itself)
             patches = ambient.patched(self._dependencies.patches)
-            settings = self._ambient.settings(with_callbacks=not self._saves_itself), patches
+            has_hooks = bool(self._knowledge.rebuilt) or instances.has_hooks(self._knowledge.actor_class)
+            changed = self._ambient.settings(with_callbacks=not self._saves_itself, with_cleanups=not has_hooks)
+            settings = changed, patches
             self._knowledge.may_hold_descriptors = self._dependencies.opens_descriptors
             self._knowledge.may_resize_arrays = self._dependencies.resizes
             try:

@@ -78,7 +78,11 @@ def _is_installed_elsewhere(package: str, file: str) -> bool:
 def is_users(definition: Any) -> bool:
     """Of a class or a function. One whose module is not here has come by value."""
     scope = getattr(definition, "__globals__", None)
-    name = scope.get("__name__") if type(scope) is dict else getattr(definition, "__module__", None)
+    return is_users_scope(scope if type(scope) is dict else {"__name__": getattr(definition, "__module__", None)})
+
+
+def is_users_scope(variables: dict[str, Any]) -> bool:
+    name = variables.get("__name__")
     if type(name) is not str or name == "__main__":
         return True
     return is_users_module(name) if name in sys.modules else package_of(name) not in KNOWN

@@ -9,6 +9,7 @@ import enum
 import functools
 import io
 import mmap
+import os
 import pickle
 import sys
 from collections.abc import Callable, Collection
@@ -262,6 +263,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return "_reduce_database", False
     if issubclass(kind, _class("multiprocessing.connection", "Connection")):
         return files.refuse_pipe, False
+    if kind is _class("psutil", "Process"):
+        return _reduce_process, False
     if issubclass(kind, _class("numpy", "ndarray")):
         return "_reduce_array", False
     if kind is _class("numpy", "void"):
@@ -284,6 +287,11 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
     if way is Way.STOCK and not issubclass(kind, set | frozenset):
         return "_reduce_known" if instances.may_drop_attributes(kind) else None, is_a_librarys
     return "_reduce_instance", is_a_librarys
+
+
+def _reduce_process(process: Any) -> Any:
+    """One that stands for this process must stand for the next."""
+    return (type(process), ()) if process.pid == os.getpid() else NotImplemented
 
 
 def _copies_on_write(pandas: Any) -> bool:

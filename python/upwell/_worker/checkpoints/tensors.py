@@ -46,7 +46,8 @@ class Tensors:
             data = whole.cpu().numpy()
             is_shared = self._shared is not None and self._shared.reduce(data) is not NotImplemented
             is_pinned = self._torch.cuda.is_initialized() and whole.is_pinned()
-            reduced = (_shared_memory, (data,)) if is_shared else (_memory, (data, str(tensor.device), is_pinned))
+            place = str(tensor.device), is_pinned, tensor.device.type == "cpu" and storage.is_shared()
+            reduced = (_shared_memory, (data,)) if is_shared else (_memory, (data, *place))
             self._memory[storage._cdata] = Reduced(reduced), storage
         return self._memory[storage._cdata][0]  # type: ignore[no-any-return]
 
@@ -105,9 +106,10 @@ def _shared_memory(data: Any) -> Any:
     return importlib.import_module("torch").from_numpy(data).untyped_storage()
 
 
-def _memory(data: Any, device: str, is_pinned: bool = False) -> Any:
+def _memory(data: Any, device: str, is_pinned: bool = False, is_for_children: bool = False) -> Any:
     """A copy, which has PyTorch's own alignment and can grow."""
     whole = importlib.import_module("torch").tensor(data, device=device)
+    whole = whole.share_memory_() if is_for_children else whole
     return (whole.pin_memory() if is_pinned else whole).untyped_storage()
 
 

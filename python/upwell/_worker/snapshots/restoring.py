@@ -49,10 +49,10 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
     _, stream, changes, _ = checkpoint
     header: Header = pickle.loads(stream)
     if header.packages:
-        from upwell._worker.packages import folder_of  # Its imports are slow, and few programs need them.
+        from upwell._worker.packages import unpack_again  # Its imports are slow, and few programs need them.
 
         for digest, archive in header.packages:
-            folder_of(Package(digest, adopt(archive)), header.job, session)
+            unpack_again(Package(digest, adopt(archive)), header.job, session, header.shelves)
     while True:
         if not (lacks := _native.image_lacks(header.requirements)):
             base: Any = session.get([adopt(header.base)], None)[0]

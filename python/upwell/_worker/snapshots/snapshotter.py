@@ -29,6 +29,7 @@ from upwell._worker.snapshots.limits import Limits
 from upwell._worker.snapshots.locked_files import LockedFiles
 from upwell._worker.snapshots.machines import Needs
 from upwell._worker.snapshots.open_files import OpenFiles
+from upwell._worker.snapshots.own_process import OwnProcess
 from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
 from upwell._worker.snapshots.pools import Pools
 from upwell._worker.snapshots.writing import Declined, Header, Writing
@@ -72,7 +73,7 @@ class Snapshotter:
         self._streams = _standard_streams()
         self._open_files = OpenFiles()
         self.locked_files = LockedFiles()
-        process.snapshot_hooks += self._open_files, self.locked_files, Limits(), Pools()
+        process.snapshot_hooks += self._open_files, self.locked_files, Limits(), Pools(), OwnProcess()
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
@@ -401,7 +402,9 @@ def _subject(run: Run | None) -> str:
 def _header(subject: str) -> Header:
     program = attached().program
     packages = filter(None, [program.environment.working_dir, *program.environment.modules])
-    return Header(subject, program.job, [(package.digest, package.archive._id) for package in packages], _outputs())
+    archives = [(package.digest, package.archive._id) for package in packages]
+    shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.packages")) else []
+    return Header(subject, program.job, archives, shelves, _outputs())
 
 
 def _outputs() -> list[str]:

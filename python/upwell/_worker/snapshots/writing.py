@@ -31,6 +31,8 @@ class Header(NamedTuple):
     job: str
     packages: list[tuple[str, bytes]]
     """The digest and the ID of each folder of the `runtime_env`."""
+    shelves: list[str]
+    """Where it had those, which may not be where another machine would put them."""
     outputs: list[str]
     """The paths that a restore makes if they are gone: the working directory, and the files that it only writes."""
     requirements: bytes = b""
