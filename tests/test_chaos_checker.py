@@ -38,6 +38,7 @@ class Run:
         replies = [first, self.apply("walk", 1, "earlier")]
         for step, action, reply in [(0, seeded, first), (1, "earlier", replies[1]), (0, seeded, first)]:
             self.shown.append({"is": "shown", "rollout": "walk", "step": step, "action": action, "reply": list(reply)})
+        self.draw(1, "earlier")
         self.submit("walk", "rollout", ledger="shared", size=0, steps=2, seeded_steps=1, races=False)
         self.read("walk", value_of("walk", "0000") | {"actions": [seeded, "earlier"], "replies": replies})
         self.submit("history", "history", ledger="shared")
@@ -68,8 +69,16 @@ class Run:
         items = [{"value": value_of("flow", digest("flow", run, run)) | {"run": run}} for run in range(2)]
         self.stream(items, items, source)
 
-    def change_action(self, step):
+    def draw(self, step, action):
+        self.shown.append({"is": "drew", "rollout": "walk", "step": step, "action": action})
+
+    def change_action(self, step, drawn_at=1):
+        self.draw(drawn_at, "later")
         self.answer("walk")["value"]["actions"][step] = "later"
+
+    def apply_what_nobody_drew(self):
+        self.shown[:] = [note for note in self.shown if note["is"] != "drew"]
+        self.change_action(1)
 
     def kill_fickle(self, checkpoint, death="Fickle.draw was run again"):
         self.op({"f": "fickle", "checkpoint": checkpoint}, death=death)
@@ -203,7 +212,8 @@ def test_a_warning_excuses_nothing_and_a_known_issue_only_the_program_that_meets
     assert bugs_blamed(Run.change_action, 1) == {"R2"}
     assert bugs_blamed(Run.kill_fickle, "auto") == {"R8"}
     assert bugs_blamed(Run.mix_runs, "recorded") == bugs_blamed(Run.kill_fickle, "every_call") == {None}
-    assert None in bugs_blamed(Run.change_action, 0)
+    assert bugs_blamed(Run.change_action, 0) == {None}
+    assert bugs_blamed(Run.change_action, 1, 2) == bugs_blamed(Run.apply_what_nobody_drew) == {None}
 
 
 @pytest.mark.parametrize("applied", [True, False])

@@ -1,5 +1,6 @@
 """An ordinary program comes back exactly, and is warned of nothing. One that draws noise must be exact too."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from chaos.checker.extras import has_mixed_runs
@@ -16,11 +17,15 @@ def check(history: History) -> Iterator[Violation]:
     for op in history.ops:
         if op.asked["f"] in judges and op.outcome == "ok":
             yield from judges[op.asked["f"]](op)
-    differed = [history.submissions[name] for name in rollouts_that_differed(history)]
-    for op in differed:
-        bug = "R2" if op.asked["seeded_steps"] < op.asked["steps"] else None
-        yield Violation("replay", "a rollout's result has actions that were never applied", str(op), bug)
-    misled = {op.client for op in differed}
+    draws, misled = defaultdict(list), set()
+    for note in history.noted("drew"):
+        draws[note["rollout"], note["step"]].append(note["action"])
+    for name, op in history.submissions.items():
+        if changes := list(_changed_actions(history, op)):
+            misled.add(op.client)
+            is_redrawn = all({applied, returned} <= set(draws[name, step]) for step, applied, returned in changes)
+            rule = "a rollout's result has actions that were never applied"
+            yield Violation("replay", rule, f"{op}: {changes}", "R2" if is_redrawn else None)
     mixed = {op.client for op in history.ops if op.asked["f"] == "stream" and op.outcome == "ok" and has_mixed_runs(op)}
     for client, notes in history.notes.items():
         for warnings in (note["warnings"] for note in notes if note["is"] == "warned"):
@@ -35,12 +40,12 @@ def check(history: History) -> Iterator[Violation]:
                 yield Violation("replay", "a stream mixed two runs in silence", client)
 
 
-def rollouts_that_differed(history: History) -> Iterator[str]:
-    """Those whose result has other actions than the ledger was given by an earlier attempt."""
-    for name, op in history.submissions.items():
-        for value in history.values(name)[:1] if op.asked["kind"] == "rollout" else ():
-            if value["actions"] != [entry.split()[2] for _, _, entry in value["replies"]]:
-                yield name
+def _changed_actions(history: History, op: Op) -> Iterator[tuple[int, str, str]]:
+    """Each step for which a rollout returned another action than its ledger was given: the step, that, and this."""
+    for value in history.values(op.asked["name"])[:1] if op.asked["kind"] == "rollout" else ():
+        for step, (returned, (_, _, entry)) in enumerate(zip(value["actions"], value["replies"], strict=False)):
+            if (applied := entry.split()[2]) != returned:
+                yield step, applied, returned
 
 
 def _is_exact(op: Op) -> Iterator[Violation]:

@@ -18,7 +18,8 @@ import uuid
 import numpy as np
 
 import upwell
-from chaos.clients.programs import actor, noise, task
+from chaos.clients.programs import actor, cohort, noise, task
+from chaos.clients.shortcuts import sight
 from upwell.exceptions import ActorUnavailableError, RayActorError
 
 THREADS = 4
@@ -263,9 +264,10 @@ def run_fickle(count, checkpoint):
 
 @task
 def experiment(name, marker):
-    """Every run of it is different, and must be given the actor that the first one made."""
+    """Every run of it is different, and must be given the actor that the first one made. So each writes that down."""
     made = Fickle.options(name=name).remote(noise())
     told = upwell.get(made.all.remote())
+    sight(marker.parent, name, [made._actor_id.hex(), told], "experiment", cohort=cohort())
     die_once(marker)
     return {"told": told, "kept": upwell.get(upwell.get_actor(name).all.remote())}
 

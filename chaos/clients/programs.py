@@ -123,6 +123,7 @@ def rollout(name, size, ledger, folder, steps, seeded_steps, races):
     for step in range(steps):
         if step >= seeded_steps:
             action = noise()
+            diary(folder).note("drew", rollout=name, step=step, action=action)
         elif races:
             runners = [unseeded.remote(name, 0, 0.002) for _ in range(2)]
             (winner,), _ = upwell.wait(runners)
