@@ -202,3 +202,36 @@ fn notices_reach_a_driver_that_is_waiting_for_nothing_else() {
     assert!(wire.has_ended());
     assert!(matches!(session.next_notices(&Plain), Err(Error::Ended(Ending::Closed))));
 }
+
+#[test]
+fn a_very_long_list_is_asked_for_in_parts() {
+    let objects: Vec<_> = (0..200_000).map(object).collect();
+    for waits in [false, true] {
+        let (_node, session, mut wire) = embedded();
+        let read = || match waits {
+            false => drop(session.get(&Plain, &objects, Some(PATIENCE))),
+            true => drop(session.wait(&Plain, &objects, objects.len(), None)),
+        };
+        let (_, request) = together(read, || (wire.request(), session.close()).0);
+        let (Op::Get(part) | Op::Wait { objects: part, .. }) = request.op else { panic!("expected a read") };
+        assert!(part.len() < objects.len());
+    }
+}
+
+#[test]
+fn very_many_refs_are_released_in_parts() {
+    let (_node, session, mut wire) = embedded();
+    let script = || {
+        let (number, refs) = (wire.request().number, (1..100_000).map(object).collect());
+        wire.reply(Reply::Values { number, values: vec![Value { refs, ..plain(b"") }] });
+        assert!(matches!(wire.request().op, Op::Hold(_)));
+    };
+    let refs = together(|| get(&session, object(0)).refs, script).0;
+    let mut left = refs.len();
+    drop(refs);
+    while left > 0 {
+        let Op::Release(part) = wire.request().op else { panic!("expected a release") };
+        assert!(part.len() <= 8_192);
+        left -= part.len();
+    }
+}

@@ -433,6 +433,18 @@ mod tests {
     }
 
     #[test]
+    fn a_dial_goes_ahead_of_a_crowd_of_callers() {
+        let (mut bench, suspect) = (Bench::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let _crowd: Vec<_> = (0..200).map(|_| bench.call(&hello(&bench.porter.tls))).collect();
+        bench.porter.dial(suspect.local_addr().unwrap());
+        drop(suspect.accept().unwrap());
+        while !bench.porter.lines.iter().last().unwrap().1.connection.has_hung_up() {}
+        bench.porter.advance_some(clock::now());
+        assert!(matches!(bench.mail.try_recv(), Ok(Event::Met(Meeting::Missed { .. }))));
+        assert!(!bench.porter.waiting.is_empty());
+    }
+
+    #[test]
     fn no_handshake_is_spent_on_a_caller_that_has_gone() {
         let mut bench = Bench::new();
         let [(gone, number), (waiting, _)] = [(); 2].map(|()| bench.call(&hello(&bench.porter.tls)));
