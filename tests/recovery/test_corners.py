@@ -3,6 +3,7 @@
 import gzip
 import io
 import queue
+import shutil
 import tarfile
 import time
 import zipfile
@@ -99,3 +100,33 @@ def test_a_restored_process_asks_again_which_machine_its_disks_are_on(idle_testb
     await_origin(idle_testbed, "Writer", "snapshot")
     idle_testbed.kill_node_of("Writer")
     assert upwell.get(writer.has_moved.remote("/dev/shm/file"), timeout=PATIENCE_S)
+
+
+@pytest.mark.parametrize("ending", ["rename", "rmtree"])
+def test_a_file_that_was_open_in_a_pickle_does_not_come_back_once_it_is_gone(testbed, folder, ending):
+    @upwell.remote(checkpoint="pickle")
+    class Publisher:
+        def __init__(self):
+            (folder / "work").mkdir()
+            self.file = open(folder / "work/part", "w")  # noqa: SIM115
+
+        def write(self):
+            self.file.write("more")
+
+        def publish(self):
+            self.file.close()
+            self.obstacle = (_ for _ in ())  # So the checkpoint that has the file is the last.
+            (folder / "work").rename(folder / "final") if ending == "rename" else shutil.rmtree(folder / "work")
+
+        def ping(self):
+            pass
+
+    publisher = Publisher.remote()
+    upwell.get(publisher.write.remote())
+    await_origin(testbed, "Publisher", "pickle")
+    upwell.get(publisher.publish.remote())
+    left = sorted(folder.rglob("*"))
+    testbed.kill_node_of("Publisher")
+    upwell.get(publisher.ping.remote(), timeout=PATIENCE_S)
+    assert sorted(folder.rglob("*")) == left
+    assert all("cannot be checkpointed" in text for text in testbed.warnings())
