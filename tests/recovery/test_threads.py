@@ -360,7 +360,13 @@ def test_the_timers_of_a_threads_own_event_loop_fire_between_the_same_calls(test
     until(lambda: get(ticker.read.remote()) > ticks)
 
 
-def test_a_threads_own_event_loop_may_use_an_executor(testbed):
+def test_a_threads_own_event_loop_may_use_an_executor(testbed, folder):
+    def work():
+        """In the replay it is over at once, so the executor starts fewer threads."""
+        with upwell.unrecorded():
+            is_replay = (folder / "killed").exists()
+        time.sleep(0 if is_replay else 0.005)
+
     @remote
     class Client:
         def __init__(self):
@@ -368,7 +374,7 @@ def test_a_threads_own_event_loop_may_use_an_executor(testbed):
             threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
         async def fetch(self):
-            await asyncio.gather(*(asyncio.to_thread(time.sleep, 0.002) for _ in range(3)))
+            await asyncio.gather(*(asyncio.to_thread(work) for _ in range(20)))
             return time.time()
 
         def ask(self):
@@ -376,8 +382,8 @@ def test_a_threads_own_event_loop_may_use_an_executor(testbed):
             return self.times
 
     client = Client.remote()
-    times = get([client.ask.remote() for _ in range(100)])[-1]
-    testbed.kill_node_of("Client")
+    times = get([client.ask.remote() for _ in range(20)])[-1]
+    testbed.kill_node_of("Client", meanwhile=(folder / "killed").touch)
     assert get(client.ask.remote(), timeout=50)[:-1] == times
 
 

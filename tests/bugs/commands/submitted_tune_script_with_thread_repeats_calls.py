@@ -28,9 +28,17 @@ SEARCH = """
     account = Account.options(name="account", namespace="team", lifetime="detached", get_if_exists=True).remote()
     ray.get(account.charge.remote(10))
     settings = tune.RunConfig(storage_path=folder, failure_config=tune.FailureConfig(3))
-    threading.Thread(target=threading.Event().wait, daemon=True).start()
+    beats, stop = [], threading.Event()
+
+    def beat():
+        while not stop.wait(0.05):
+            beats.append(ray.get(account.charge.remote(1)))
+
+    (thread := threading.Thread(target=beat)).start()
     tune.Tuner(objective, run_config=settings).fit()
-    print("charged", ray.get(account.charge.remote(0)))
+    stop.set()
+    thread.join()
+    print("charged", ray.get(account.charge.remote(0)) - len(beats))
 """
 
 
