@@ -188,11 +188,12 @@ def test_values_beyond_the_stores_size_spill_and_come_back():
     assert get(total.remote(numpy.ones(8 << 20))) == 8 << 20
 
 
-def test_a_replay_prints_nothing_and_an_unpicklable_actor_is_reported():
-    done = run_script("""
+@pytest.mark.parametrize("checkpoint", ["auto", "pickle"])
+def test_a_replay_prints_nothing_and_an_actor_that_cannot_be_saved_is_reported(checkpoint):
+    done = run_script(f"""
         import upwell
 
-        @upwell.remote(checkpoint="pickle")
+        @upwell.remote(checkpoint={checkpoint!r})
         class Unsaveable:
             def __init__(self):
                 self.obstacle = (_ for _ in ())
@@ -206,7 +207,7 @@ def test_a_replay_prints_nothing_and_an_unpicklable_actor_is_reported():
         upwell.get(actor.say.remote("after"))
     """)
     assert [line.split()[-1] for line in done.stdout.splitlines()] == ["before", "after"]
-    assert done.stderr.count("Unsaveable cannot be checkpointed") == 1
+    assert done.stderr.count("Unsaveable cannot be checkpointed") == (checkpoint == "pickle")
 
 
 @pytest.mark.parametrize("checkpoint", ["auto", "snapshot"])
