@@ -113,8 +113,29 @@ def by_count(marker):
     return count < 2
 
 
+def by_lines(marker):
+    with open(marker, "a") as tally:
+        tally.write("attempt\n")
+    return len(marker.read_text().split()) < 3
+
+
+def by_size(marker):
+    count = marker.stat().st_size if marker.exists() else 0
+    with open(marker, "a") as tally:
+        tally.write(".")
+    return count < 2
+
+
+def by_listing(marker):
+    count = len(list(marker.parent.glob("attempt-*")))
+    marker.with_name(f"attempt-{count}").touch()
+    return count < 2
+
+
 @pytest.mark.parametrize(
-    ("kind", "is_to_crash"), [("task", by_count), ("plain", by_claim), ("threaded", by_removal), ("async", by_presence)]
+    ("kind", "is_to_crash"),
+    [("plain", by_claim), ("threaded", by_removal), ("async", by_presence)]
+    + [("task", way) for way in (by_count, by_lines, by_size, by_listing)],
 )
 def test_code_that_is_shown_its_marker_repeats_no_call_and_no_write(tmp_path, kind, is_to_crash):
     def work(counter):

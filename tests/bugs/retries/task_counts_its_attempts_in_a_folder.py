@@ -1,4 +1,4 @@
-# Bug R10: open.
+# Bug R10: fixed.
 """A task counts its attempts by the files in a folder, logs the time to an actor, and crashes the first time. It has no
 marker, so to count again it must forget the time too. Its call then differs from the logged one, and it fails with
 retries to spare. It should get past its crash."""

@@ -44,6 +44,7 @@ _USES = {
 }
 _NOT_FOR_CONTENTS = os.O_DIRECTORY | os.O_PATH | os.O_DIRECT
 """`O_TMPFILE` has the first too. Such a file ends with its process, so a replay makes another."""
+_TALLYING = os.O_APPEND | os.O_RDWR
 
 _real_open = builtins.open
 
@@ -164,7 +165,7 @@ def _open_descriptor(frame: FrameType, author: Author, file: Any, flags: int, mo
         made.note(path)
     if is_process:  # A replay has another PID.
         path = path.replace(f"/proc/{getpid()}/", "/proc/self/")
-    asks = bool(flags & os.O_EXCL) or not is_change
+    asks = bool(flags & os.O_EXCL) or not is_change or flags & _TALLYING == _TALLYING
     request = Request(sites.at(frame, "open", path, flags), path, asks=asks, changes=is_change)
     if request.is_logged:
         return _open_again(request.outcome(), path, flags, mode)

@@ -1,4 +1,5 @@
 """A *marker* is a file that a step has looked at and then changed, once, with no other change in between or since.
+So is a folder that it has listed and then changed once, and a file to which it has added a line and then looked.
 
 Code often leaves one to tell its next attempt that it has crashed. So a step that keeps ending its own process is shown
 its marker as that is now, before it is made to forget anything else: the times in its calls, or the rows that it wrote.
@@ -30,6 +31,8 @@ class _Step:
         self.changed: set[str] = set()
         self.spent: set[str] = set()
         """Each can be no marker, since other changes may rest on what was found there."""
+        self.tally: str | None = None
+        """The file to which its latest change has added one line."""
 
     def catch_up(self) -> None:
         while past := self._on_tape(recall):
@@ -70,35 +73,56 @@ def is_shown(path: str) -> bool:
     """Whether to do without what the log says of this path."""
     if not Recorder.sees_marker() or not (step := _step()):
         return False
-    if step.ahead == (path := os.path.normpath(path)):
+    if step.ahead == (path := _name_of(path)):
         step.shown, step.ahead = path, None
         step.set_marker(None)
         if process.actor and process.actor.background:
             process.actor.background.turns.go_another_way()
-    return step.shown == path
+    return step.shown in (path, _listing_with(path))
 
 
-def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool) -> None:
-    if (step := _step()) and len(step.asked) + len(step.changed) + len(step.spent) < _MAX_PATHS:
-        path = os.path.normpath(path)
-        if is_logged or (changes and path in step.changed):
-            step.spent.add(path)
-        if asks:
-            step.asked.add(path)
-        if changes:
-            step.changed.add(path)
-            step.ahead = None if path == step.ahead else step.ahead
-    elif step:
+def _name_of(path: str) -> str:
+    """That of a folder's listing ends with a slash."""
+    return os.path.normpath(path) + os.sep * path.endswith(os.sep)
+
+
+def _listing_with(path: str) -> str:
+    return os.path.dirname(os.path.normpath(path)) + os.sep
+
+
+def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool) -> bool:
+    """Returns whether this look has made a marker of it."""
+    if not (step := _step()):
+        return False
+    if len(step.asked) + len(step.changed) + len(step.spent) >= _MAX_PATHS:
         step.asked.clear()
+        return False
+    path = os.path.normpath(path) if changes else _name_of(path)
+    for name in {path} | (step.asked & {_listing_with(path)} if changes else set()):
+        if is_logged or (changes and name in step.changed):
+            step.spent.add(name)
+        if changes:
+            step.changed.add(name)
+            step.ahead = None if name == step.ahead else step.ahead
+    if asks:
+        step.asked.add(path)
+    return asks and not changes and path == step.tally and path not in step.spent and path != step.marker
+
+
+def note_line(path: str) -> None:
+    """It has just been appended."""
+    if step := _step():
+        step.tally = os.path.normpath(path)
 
 
 def note_change(path: str | None, *, is_done: bool) -> bool:
     """Of the outside world. Returns whether the step has a marker now."""
     if not (step := _step()):
         return False
-    own = step.asked & {path and os.path.normpath(path)}
+    path = path and os.path.normpath(path)
+    own = (step.asked & {path} or step.asked & {_listing_with(path)}) if path else set()
     step.spent |= step.asked - own
-    step.asked = own
+    step.asked, step.tally = own, step.tally if step.tally == path else None
     if is_done or not step.ahead:  # Otherwise it is only writing again what it had before its marker.
         step.ahead = None
         step.set_marker(next(iter(own - step.spent), None) if is_done else None)

@@ -113,8 +113,8 @@ class Request:
             past = (pickle.loads(whole),) if (whole := Recorder.fetch(past[0].kept)) else None
         self.is_logged = past is not None
         self._outcome = past[0] if past else None
-        if path:
-            markers.note_request(path, is_logged=self.is_logged, asks=asks, changes=changes)
+        if path and markers.note_request(path, is_logged=self.is_logged, asks=asks, changes=changes):
+            save(path, waits=False)
 
     def outcome(self) -> Any:
         """Of one that is logged."""

@@ -22,6 +22,7 @@ _QUESTIONS = {
     "pathlib:Path": "exists is_file is_dir is_symlink stat lstat iterdir glob rglob resolve readlink",
 }
 _OF_PRESENCE = "exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"
+_LISTINGS = "listdir", "scandir", "iterdir", "glob", "iglob", "rglob"
 _KERNEL_FOLDERS = "/proc/", "/sys/", "/dev/"
 _SYSTEM_FOLDERS = "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/"
 
@@ -75,12 +76,14 @@ def _asking(real: Any, name: str) -> Any:
         if not path or keywords.get("dir_fd") is not None or not is_logged(path, asker[1]):
             return real(*args, **keywords)
         site, ask = site_for(asker[0], name, path, args, keywords), functools.partial(real, *args, **keywords)
+        if name in _LISTINGS:
+            path = (os.path.dirname(path) if real.__module__ == "glob" else path) + os.sep
         if name == "scandir":
-            return _Entries(outside.observe(site, lambda: list(map(_Entry.describe, ask()))))
+            return _Entries(outside.observe(site, lambda: list(map(_Entry.describe, ask())), path))
         if name == "iterdir" and sys.version_info >= (3, 13):  # It raises at once.
-            return iter(outside.observe(site, lambda: list(ask())))
+            return iter(outside.observe(site, lambda: list(ask()), path))
         if is_lazy:
-            return _each(site, ask)
+            return _each(site, ask, path)
         if name not in _OF_PRESENCE:
             return outside.observe(site, ask, path)
         was_there, disk = outside.observe(site, lambda: (ask(), disks.disk_of(path)), path)
@@ -92,9 +95,9 @@ def _asking(real: Any, name: str) -> Any:
     return call
 
 
-def _each(site: int, ask: Callable[[], Any]) -> Iterator[Any]:
+def _each(site: int, ask: Callable[[], Any], path: str) -> Iterator[Any]:
     """The items are listed at once, since what the step does with one may change the rest."""
-    yield from outside.observe(site, lambda: list(ask()))
+    yield from outside.observe(site, lambda: list(ask()), path)
 
 
 class _Entry:
