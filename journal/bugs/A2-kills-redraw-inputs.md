@@ -10,7 +10,11 @@ three exact re-runs before it forgets anything, and must then repeat its logged 
 
 A process that ends by C's `_exit`, or by an alarm, says nothing. So the news of a busy worker's death waits, for up to half a second, until its template has
 reported the exit status (`runtime/src/sessions/deaths.rs`). An exit, or a signal that a process brings on itself, is its own doing. The status alone would not do: it names no
-thread, and is the same for `kill(getpid(), 9)` as for the kernel's. So C code that sends itself SIGKILL or SIGTERM is taken for killed, as is a task that calls `exec`.
+thread, and is the same for `kill(getpid(), 9)` as for the kernel's. A task that calls `exec` says so first too.
+
+**Still open.** Code that has a command or a C library send it SIGKILL or SIGTERM is taken for killed, and so is never shown its marker (`tests/bugs/retries/task_has_itself_killed.py`).
+Nothing tells anybody who sent a SIGKILL. To show the marker after kills too would lose the claim of a task that had been killed from outside, which is this very bug.
+SIGTERM could be told by a handler, and C's own `kill` by a stub. Neither has been tried.
 
 **Tests.** `tests/bugs/retries/kills_in_one_wait_repeat_calls.py`, `kills_in_one_wait_corrupt_actor.py` and `fresh_inputs_disagree_with_calls.py`,
 `marker_before_a_silent_exit.py`, and `tests/test_crashes.py`.

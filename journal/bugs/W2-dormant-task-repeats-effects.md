@@ -24,3 +24,8 @@ dormant, and it wakes in a new process. An extension module's `mkdir` or `send` 
 the kernel is about to kill a worker, whose task would be replayed just the same.
 
 The tests are `dormant_task_repeats_call_after_native_read.py`, and three in `tests/test_dormancy.py`. It costs a fork for each waking, and more tasks keep their processes.
+
+## Still open
+
+On a machine that is full, or with `UPWELL_BLOCKED_TASKS`, such a `mkdir` or `send` is made again with no fault (`tests/bugs/calls/dormant_task_repeats_native_mkdir.py`).
+To keep every worker that has an extension module would end a deep program that uses one for lack of memory. To watch those system calls has not been tried.

@@ -63,9 +63,19 @@ def install() -> None:
         _prepare_for(number)
         real_kill_thread(thread, number)
 
+    def replacing(real: Any) -> Any:
+        @functools.wraps(real)
+        def execute(path: Any, *args: Any, **keywords: Any) -> Any:
+            if isinstance(path, int) or posix.access(path, os.X_OK):  # `execvp` tries each folder in turn.
+                Performer.say_last_words()
+            return real(path, *args, **keywords)
+
+        return execute
+
     # A function is pickled by the name of the module that defines it.
+    execv, execve = replacing(os.execv), replacing(os.execve)
     for module in os, posix:
-        vars(module).update(_exit=exit_now, kill=kill, killpg=kill_group)
+        vars(module).update(_exit=exit_now, kill=kill, killpg=kill_group, execv=execv, execve=execve)
     raise_signal.__module__ = kill_thread.__module__ = signal.__name__
     vars(signal).update(raise_signal=raise_signal, pthread_kill=kill_thread)
     vars(_thread).update(interrupt_main=interrupt_main)
