@@ -22,6 +22,7 @@ pytestmark = pytest.mark.usefixtures("engine")
 
 ENDINGS = {
     "abort": lambda: os.abort(),
+    "exec": lambda: os.execlp("sleep", "sleep", "1"),
     "exit": lambda: os._exit(1),
     "exit in C": lambda: ctypes.CDLL(None).exit(1),
     "silent exit": lambda: ctypes.CDLL(None)._exit(1),
@@ -179,6 +180,19 @@ def test_a_task_that_counts_in_its_marker_and_always_crashes_is_tried_as_often_a
     with pytest.raises(WorkerCrashedError):
         get(doomed.remote())
     assert (tmp_path / "marker").read_text() == "4"
+
+
+@pytest.mark.parametrize("undo", [lambda path: path.unlink(), lambda path: os.rename(path, f"{path}.old")])
+def test_a_task_that_undoes_its_work_after_leaving_a_marker_does_that_work_again(tmp_path, undo):
+    @remote
+    def work():
+        with open(tmp_path / "rows", "a") as rows:
+            rows.write("row\nrow\n")
+        is_first = by_presence(tmp_path / "marker")
+        undo(tmp_path / "rows")
+        return crash() if is_first else "past it"
+
+    assert get(work.remote()) == "past it"
 
 
 def test_a_task_that_resumes_from_a_file_of_its_own_loses_no_row(tmp_path):

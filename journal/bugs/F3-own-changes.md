@@ -14,5 +14,11 @@ A temporary name is saved before it is used. `crash_notes.py` is deleted.
 **A task that crashed itself** was made to forget what it had done since its last call, to get past its marker, and did that again (`crashing_task_appends_twice.py`).
 It is now [shown just its marker](R10-retry-given-fatal-input.md) first. So a line that it appends ahead of looking for the marker is there once, even if it was meant to count attempts.
 
-**Still open.** It still forgets its changes if it has no marker: if it counts its attempts by appending or by listing a folder, or changes another file between looking for the marker and its crash
-(`crashing_task_logs_and_appends_twice.py`). Writes are matched by their place, so to keep those that follow the look would lose rows of a task that resumes from its own file.
+One that wrote another file after its marker still forgot (`crashing_task_logs_and_appends_twice.py`). Now it is replayed as far as its look at the marker, and does all from there on anew.
+To keep the writes that follow the look would lose rows of a task that resumes from its own file, since writes are matched by their place. The marker is given up if a later change may undo
+what came before it (`test_a_task_that_undoes_its_work_after_leaving_a_marker_does_that_work_again`). If the fatal input came before the look, this costs a retry in vain.
+
+**Still open.** It still forgets its changes if a command, a request or a move follows its marker (`crashing_task_runs_a_command_and_appends_twice.py`), since those may undo anything.
+So does an actor's call that writes after its marker, and a task with `max_retries=1`, which has no retry to spare.
+
+And so does one that has no marker. No engine can do better there: a task that appends a line and crashes is the same program whether that is a row, or the count of its attempts for another to read.

@@ -23,8 +23,11 @@ nothing that others have seen, never got past its crash (`async_call_is_given_fa
 Now a worker notes when its step's latest change is to a file that it had just looked at (`_worker/inputs/markers.py`), and says so with each save. After the exact re-runs, one more finds that
 file as it is, and all else as it was. That is free until it changes anything, and is then a retry. The test is `test_code_that_is_shown_its_marker_repeats_no_call_and_no_write`.
 
-Still open: a step that has no such marker forgets all or nothing, as in [F3](F3-own-changes.md), and an overlapping call only what it read after its last call.
-And a savepoint whose history was too large to keep cannot be gone back from.
-`tests/bugs/retries/task_counts_its_attempts_in_a_folder.py` shows the first.
+**Counts.** A folder that it has listed and then changed once is a marker too, and so is a file to which it has added one line, just before or after it looked at that
+(`task_counts_its_attempts_in_a_folder.py`). A task that does so for another reason, and dies of an earlier input, uses up retries in vain until its last.
+
+Still open: a step that has no such marker forgets all or nothing, as in [F3](F3-own-changes.md). So does one that changes another file and then makes a call after its marker. And an overlapping call forgets only what it read after its last call.
+A savepoint whose history was too large to keep cannot be gone back from.
+`tests/bugs/retries/task_counts_its_attempts_and_logs.py` shows the second.
 
 **Cost.** Up to four more attempts for each retry. `Op::Inputs`, `Reply::Replay` and a step have new flags.

@@ -267,6 +267,10 @@ class Run:
         """`Spec::driver`, in hex."""
 
     @property
+    def max_retries(self) -> int | None:
+        """A call has none of its own."""
+
+    @property
     def resources(self) -> dict[str, float]:
         """Empty for a call."""
 
@@ -415,6 +419,14 @@ class Recorder:
     @staticmethod
     def sees_marker() -> bool:
         """Whether the step keeps ending its own process, and is to find its marker as that is now."""
+
+    @staticmethod
+    def take_output() -> bool:
+        """Whether the step has made a call or yielded an item since this was last asked."""
+
+    @staticmethod
+    def discard_past() -> None:
+        """What has not been recalled by now never will be."""
 
     @staticmethod
     def take_difference() -> bool:

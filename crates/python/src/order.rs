@@ -87,6 +87,11 @@ impl Run {
     }
 
     #[getter]
+    fn max_retries(&self) -> Option<u32> {
+        self.run.spec.demand().map(|demand| demand.max_retries)
+    }
+
+    #[getter]
     fn driver(&self) -> String {
         self.run.spec.driver.to_string()
     }

@@ -1,4 +1,4 @@
-# Bug F3: open.
+# Bug F3: fixed.
 """A task adds a line to a table, leaves a marker, writes a note and ends its own process. To get past the crash its
 retry forgets what it had done to files, and so adds the line again. Right: the table has it once."""
 

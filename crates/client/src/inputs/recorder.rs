@@ -194,6 +194,16 @@ impl<'a> Recorder<'a> {
         self.with_inputs(|inputs, _| inputs.sees_marker).unwrap_or(false)
     }
 
+    /// Whether the thread's step has made an output since this was last asked.
+    pub fn take_output(self) -> bool {
+        self.with_inputs(|inputs, _| std::mem::take(&mut inputs.has_new_output)).unwrap_or(false)
+    }
+
+    /// As [`Recorder::discard`], for every site and every branch.
+    pub fn discard_past(self) {
+        self.with_inputs(|inputs, _| inputs.tape.discard_past());
+    }
+
     pub fn has_diverged(self) -> bool {
         self.state().is_some_and(|state| state.session.inputs.has_diverged)
     }

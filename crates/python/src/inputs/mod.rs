@@ -98,6 +98,16 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn take_output() -> bool {
+        recorder().is_some_and(|it| it.take_output())
+    }
+
+    #[staticmethod]
+    fn discard_past() {
+        recorder().inspect(|it| it.discard_past());
+    }
+
+    #[staticmethod]
     fn take_difference() -> bool {
         recorder().is_some_and(|it| it.take_difference())
     }

@@ -166,7 +166,13 @@ def _open_descriptor(frame: FrameType, author: Author, file: Any, flags: int, mo
     if is_process:  # A replay has another PID.
         path = path.replace(f"/proc/{getpid()}/", "/proc/self/")
     asks = bool(flags & os.O_EXCL) or not is_change or flags & _TALLYING == _TALLYING
-    request = Request(sites.at(frame, "open", path, flags), path, asks=asks, changes=is_change)
+    request = Request(
+        sites.at(frame, "open", path, flags),
+        path,
+        asks=asks,
+        changes=is_change,
+        appends=bool(flags & os.O_APPEND) and not asks,
+    )
     if request.is_logged:
         return _open_again(request.outcome(), path, flags, mode)
     if flags & os.O_EXCL and changes.was_claimed(request, path):

@@ -336,9 +336,11 @@ class Handle:
     def _write_once(self, data: Any) -> int:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
         request, has_news = None, self.is_trace and (Recorder.usage() or (1,))[0]
-        is_line = not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
-        tally = self._name if is_line and self._flags & os.O_APPEND else None
-        while self._logged_bytes <= self._total_bytes and (request := Request(self._writes, tally)).is_logged:
+        appends = bool(self._flags & os.O_APPEND)
+        is_line = appends and not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
+        while self._logged_bytes <= self._total_bytes:
+            if not (request := Request(self._writes, self._name, changes=not is_line, appends=appends)).is_logged:
+                break
             past: _Written = request.outcome()
             is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
             self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
@@ -360,8 +362,8 @@ class Handle:
                 is_done = request.was_begun and self._was_appended(data, request.intent)
                 request.begin(fstat(self.descriptor).st_size)
                 count = request.carry_out(lambda: len(data) if is_done else self._write_now(data), self._written)
-                if tally:
-                    markers.note_line(tally)
+                if is_line:
+                    markers.note_line(self._name)
             self._logged_bytes, self._written_at = self._total_bytes + count, time.monotonic()
         self._total_bytes += count
         return count

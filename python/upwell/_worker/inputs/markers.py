@@ -3,6 +3,8 @@ So is a folder that it has listed and then changed once, and a file to which it 
 
 Code often leaves one to tell its next attempt that it has crashed. So a step that keeps ending its own process is shown
 its marker as that is now, before it is made to forget anything else: the times in its calls, or the rows that it wrote.
+
+A task may go on to write other files. Its marker is then *followed*, and all from there on is done again.
 """
 
 from __future__ import annotations
@@ -11,7 +13,7 @@ import os
 from typing import Any
 
 from upwell._native import Branch, Recorder
-from upwell._process import process
+from upwell._process import process, thread
 from upwell._recording import recall, record, site_of
 
 _MARKER = site_of("marker")
@@ -23,6 +25,7 @@ class _Step:
         self._branch = branch.sibling(_MARKER)
         """All of its threads have one marker."""
         self.marker: str | None = None
+        self.is_followed = False
         self.ahead: str | None = None
         """An earlier attempt's marker, until this one comes to it."""
         self.shown: str | None = None
@@ -31,16 +34,34 @@ class _Step:
         self.changed: set[str] = set()
         self.spent: set[str] = set()
         """Each can be no marker, since other changes may rest on what was found there."""
+        self.relied_on: set[str] = set()
+        """What it has looked at, or changed other than by appending, and the folders of all that it has touched."""
+        self.since_marker: set[str] = set()
+        """The same, if it has a marker."""
         self.tally: str | None = None
         """The file to which its latest change has added one line."""
 
     def catch_up(self) -> None:
         while past := self._on_tape(recall):
-            self.marker = self.ahead = past[0]
+            self.marker, self.is_followed = past[0]
+            self.ahead = self.marker
 
-    def set_marker(self, path: str | None) -> None:
+    def set_marker(self, path: str | None, *, is_followed: bool = False) -> None:
         if path != self.marker:
-            self.marker = self._on_tape(record, path)
+            self.relied_on |= self.since_marker
+            self.since_marker = set()
+        if (path, is_followed) != (self.marker, self.is_followed):
+            self.marker, self.is_followed = self._on_tape(record, (path, is_followed))
+
+    def may_follow_marker_by(self, path: str | None) -> bool:
+        """What came before the marker will not be done again, so this change must not undo any of it.
+
+        To be shown it costs a retry, and is in vain if the fatal input came before, so there must be one to spare.
+        """
+        run = thread.run
+        if not path or not self.marker or not run or process.actor or run.max_retries == 1:
+            return False
+        return not self.relied_on & {path, _listing_with(path)}
 
     def _on_tape(self, use: Any, *entry: Any) -> Any:
         outer = Recorder.enter(self._branch)
@@ -74,6 +95,10 @@ def is_shown(path: str) -> bool:
     if not Recorder.sees_marker() or not (step := _step()):
         return False
     if step.ahead == (path := _name_of(path)):
+        if step.is_followed and Recorder.is_replaying():  # A call has followed it too.
+            return False
+        if step.is_followed:
+            Recorder.discard_past()
         step.shown, step.ahead = path, None
         step.set_marker(None)
         if process.actor and process.actor.background:
@@ -90,7 +115,7 @@ def _listing_with(path: str) -> str:
     return os.path.dirname(os.path.normpath(path)) + os.sep
 
 
-def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool) -> bool:
+def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool, appends: bool) -> bool:
     """Returns whether this look has made a marker of it."""
     if not (step := _step()):
         return False
@@ -98,6 +123,8 @@ def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool) -> bo
         step.asked.clear()
         return False
     path = os.path.normpath(path) if changes else _name_of(path)
+    if changes and not appends and path in step.changed:
+        step.relied_on.add(path)
     for name in {path} | (step.asked & {_listing_with(path)} if changes else set()):
         if is_logged or (changes and name in step.changed):
             step.spent.add(name)
@@ -106,6 +133,11 @@ def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool) -> bo
             step.ahead = None if name == step.ahead else step.ahead
     if asks:
         step.asked.add(path)
+    relied_on = step.since_marker if step.marker and not step.ahead else step.relied_on
+    name = os.path.dirname(path) if appends else path
+    while name not in relied_on:
+        relied_on.add(name)
+        name = os.path.dirname(name)
     return asks and not changes and path == step.tally and path not in step.spent and path != step.marker
 
 
@@ -124,6 +156,10 @@ def note_change(path: str | None, *, is_done: bool) -> bool:
     step.spent |= step.asked - own
     step.asked, step.tally = own, step.tally if step.tally == path else None
     if is_done or not step.ahead:  # Otherwise it is only writing again what it had before its marker.
+        has_called = Recorder.take_output()
+        if not own - step.spent and not step.ahead and not has_called and step.may_follow_marker_by(path):
+            step.set_marker(step.marker, is_followed=True)
+        else:
+            step.set_marker(next(iter(own - step.spent), None) if is_done else None)
         step.ahead = None
-        step.set_marker(next(iter(own - step.spent), None) if is_done else None)
     return step.marker is not None

@@ -98,7 +98,9 @@ def fetch(entry: bytes | Summary) -> bytes | None:
 class Request:
     """Making one takes its entries from the log."""
 
-    def __init__(self, site: int, path: str | None = None, *, asks: bool = False, changes: bool = False) -> None:
+    def __init__(
+        self, site: int, path: str | None = None, *, asks: bool = False, changes: bool = False, appends: bool = False
+    ) -> None:
         """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
         touch()
         self._site, self._path = site, path
@@ -113,7 +115,7 @@ class Request:
             past = (pickle.loads(whole),) if (whole := Recorder.fetch(past[0].kept)) else None
         self.is_logged = past is not None
         self._outcome = past[0] if past else None
-        if path and markers.note_request(path, is_logged=self.is_logged, asks=asks, changes=changes):
+        if path and markers.note_request(path, is_logged=self.is_logged, asks=asks, changes=changes, appends=appends):
             save(path, waits=False)
 
     def outcome(self) -> Any:
