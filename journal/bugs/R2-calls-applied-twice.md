@@ -52,6 +52,9 @@ To run it anew with the old child's history was rejected: that history is droppe
 **Native entropy and addresses** are now [noticed](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed), and a savepoint is kept ahead of the next call, so the re-run does not differ
 and nothing is guessed (`stream_mixes_two_runs.py`). Each such call takes 60 ms. The other programs now take their noise from an unrecorded clock.
 
+**Names of threads.** A task's pool tagged each call with its thread's name, which depends on a race and on how many pools the worker has had. The numbers in default names are now recorded, and a piece of
+work is told the name that it first had (`inputs/thread_names.py`, and `tagged_uploads` in `make ordinary`). So in a replay two pieces may have one name at a time.
+
 Still open, for other noise or in a task that can have no savepoint, and all warned of:
 
 - A child that reaches an actor in another way, such as through another task's result, or whose code or environment has the noise (`child_with_handle_in_a_result_repeats_calls.py`).

@@ -26,6 +26,7 @@ from upwell._worker.inputs import (
     responses,
     sockets,
     sources,
+    thread_names,
     unlogged,
 )
 
@@ -33,7 +34,7 @@ from upwell._worker.inputs import (
 def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
     outside = files, native_files, databases, commands, pools, processes, responses, http_clients, sockets, unlogged
-    for source in clocks, entropy, gauges, branches, completions, queues, *outside, locations:
+    for source in clocks, entropy, gauges, branches, completions, queues, *outside, locations, thread_names:
         source.install()
     sources.install()
     numpy_clock.install()

@@ -18,7 +18,7 @@ _GAUGES = {
     "tracemalloc": "get_traced_memory",
     "threading": "active_count",
 }
-_IN_A_LOG_LINE = re.compile(r"[({](process|thread|relativeCreated)\b")
+_IN_A_LOG_LINE = re.compile(r"[({](process|thread|threadName|relativeCreated)\b")
 
 
 def install() -> None:
