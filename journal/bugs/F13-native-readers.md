@@ -12,7 +12,12 @@ version by MuJoCo in every round. And the replay of a `joblib.Memory` found hits
 
 **Cost.** Such a file is read twice, and kept if it has up to 32 MB.
 
-**Still open.** Any other native code that opens a file in a task, such as h5py's: `tests/bugs/files/native_code_appends_twice.py`. An image before each output, whenever the kernel
-has counted such a read, would still repeat what was written since the last output. And no image holds a file that is open for update.
-A savepoint ahead of every output was tried, and made that program right, for 0.1 to 0.8 s an output. But it broke a commoner one. A task wrote a scratch file by C, made a call, and read the file after its disk was lost.
-A replay from the beginning writes that again. The savepoint did not, and the task raised `FileNotFoundError`. The kernel's count says neither which file was written, nor whether it was appended to.
+**Any other writer.** A task that added episodes to a file by h5py added them all again. Native code that opens a file for writing, and does not begin it afresh, is now
+[noticed](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed). A savepoint goes ahead of the task's next call or item, and a checkpoint with an actor's reply. That takes 60 ms or more.
+The test is `tests/bugs/files/native_code_appends_twice.py`.
+
+A savepoint ahead of every output had been tried, and broke a commoner program. A task wrote a scratch file by C, made a call, and read the file after its disk was lost.
+A replay from the beginning writes that again, and the savepoint did not. Now the files' names are known, so no such savepoint is kept unless other machines have them too.
+
+**Still open.** What was written since the task's last call or item is written again (`native_code_appends_twice_without_a_call.py`), and so is all of it if the task has threads, or keeps the file open.
+Short of a savepoint for each write, that needs the file to be put back as it was, which would undo whatever others had written to it. That has not been tried for tasks. And other native readers see the present file.

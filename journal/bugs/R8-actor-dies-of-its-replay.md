@@ -27,14 +27,15 @@ checkpointed with its reply, so it is never replayed, and a call or an item of i
   They are not recorded, since every key of TLS would be in the log, and a replay might sign another message with the same nonce.
 - **Addresses.** What a step gives away is searched for a number, in binary, decimal or hex, that is mapped in its process. One that stays inside does no harm to a replay.
   To record `id` would give a replay numbers that are not its objects', as `copy.deepcopy` and `ctypes` find them.
+- **An actor that cannot be saved then**, as one with a sleeping thread, is compared by its replies with their addresses blanked. If only those differ it goes on, and its driver is told.
 - **`unrecorded`.** The image has the secret, as the actor's next one would have had. A task is not saved for it.
 
 Keys of `cryptography` and PyNaCl, and the IDs of `uuid_utils`, came back through two deaths. Ordinary use of PyTorch, MuJoCo, PyBullet, pandas, scikit-learn, Arrow and h5py makes no noise, and JAX makes some once.
 
-**Cost.** Such a reply takes 60 ms and not 1.4, on a crowded machine, and 200 ms if the actor holds 320 MB. A worker searches each pickle that it gives away: random bytes at 5 GB/s, and hex at 0.3.
+**Cost.** Such a reply takes 60 ms and not 1.4, on a crowded machine, and 200 ms if the actor holds 320 MB. A worker searches each pickle that it gives away: random bytes at 7 GB/s, and hex at 1.7.
 
 ## Still open
 
 - A clock that C code reads for itself, or that is read under `unrecorded` (`actor_replying_with_native_clock_dies.py`). `checkpoint="every_call"` avoids it.
-- An actor with threads or coroutines has no image with a reply. It gets a pickle, if it can have one and no other call is open.
+- An actor with threads or coroutines has no image with a reply. It gets a pickle, if it can have one and no other call is open. Otherwise it still dies of entropy, or of an address in a call of its own.
 - A draw in a library's own thread, while it is imported, by the system call itself, or anywhere but on x86-64 with glibc. A number that is worked out from an address.

@@ -136,3 +136,5 @@ class ActorSettings(NamedTuple):
     """It is never replayed or checkpointed: a restart runs its constructor again."""
     description: str | None = None
     """Its `repr` as its constructor left it, which goes before what it prints."""
+    must_be_exact: bool = False
+    """It was given `on_divergence="fail"`."""

@@ -380,7 +380,7 @@ class Tape:
 
 @final
 class Noise:
-    """What no replay would repeat: entropy that native code has drawn, or an address in a value that is given away."""
+    """What no replay would repeat: native code's entropy or update of a file, or an address that is given away."""
 
     @staticmethod
     def watch() -> None:
@@ -397,8 +397,16 @@ class Noise:
     @staticmethod
     def note() -> None: ...
     @staticmethod
-    def take(results: Sequence[Outgoing | Failure] = ()) -> bool:
-        """Whether there has been any since last time, or is any in these."""
+    def take() -> bool:
+        """Whether there has been any since last time."""
+
+    @staticmethod
+    def take_written() -> list[str]:
+        """The last files that native code has opened for writing, since last time."""
+
+    @staticmethod
+    def look_at_results(results: Sequence[Outgoing | Failure]) -> tuple[bytes, bytes] | None:
+        """Notes their addresses. If anything looks like one, returns their digests, with all such and without."""
 
 class Recorder:
     """Each call is for the calling thread's step and branch, or its tape. With none, nothing is recalled or recorded.

@@ -46,7 +46,7 @@ class _Unrecorded:
     _is_users = False
 
     def __enter__(self) -> None:
-        hides_noise = self._is_users and process.actor is not None
+        hides_noise = self._is_users and process.actor is not None and not process.is_script
         self._before = Recorder.set_paused(True), Noise.set_ignored(not hides_noise), pause.hides_noise
         pause.hides_noise = hides_noise
 

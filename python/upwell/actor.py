@@ -110,7 +110,9 @@ class ActorClass(Remote, Generic[_Instance]):
         recipe = _extras.for_actor(recipe, options, self._code.target, concurrency)
         checkpoint = options.get("checkpoint") or "auto"
         settings = ActorSettings(interface, deterministic, name, checkpoint, concurrency, "max_restarts" in options)
-        settings = settings._replace(keeps_no_history=_extras.keeps_no_history(options))
+        settings = settings._replace(
+            keeps_no_history=_extras.keeps_no_history(options), must_be_exact=on_divergence == "fail"
+        )
         actor, claim = attachment.session.submit(recipe, *pack(self.__name__, (settings, *args), kwargs))
         if claim is not None and not _names.is_won(claim):
             raise ActorAlreadyExistsError(

@@ -1,16 +1,23 @@
-"""*Noise* is what no replay would repeat: entropy that is not recorded, or an address in a value that is given away.
+"""*Noise* is what no replay would repeat: entropy that is not recorded, native code's update of a file, or an address.
 
-The process is saved before anybody is shown what may rest on it. Here are the draws that do not count.
+The process is saved before anybody is shown what may rest on it.
 """
 
 from __future__ import annotations
 
 from importlib.machinery import ExtensionFileLoader
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from upwell._native import Noise
+from upwell._process import process
+from upwell._recording import recall, record, site_of
+from upwell._serialization import dumps
 from upwell._worker.inputs import questions
 
+if TYPE_CHECKING:
+    from upwell._native import Failure, Outgoing, Run
+
+_REPLY = site_of("reply with addresses")
 _IN_TLS = {
     "ssl:SSLContext": "__new__",
     "ssl:SSLSocket": "do_handshake",
@@ -24,6 +31,27 @@ def install() -> None:
     questions.replace_all(_IN_TLS, _ignoring)
     for name in "create_module", "exec_module":  # Most that draw as they load do so for an allocator, or for hashes.
         setattr(ExtensionFileLoader, name, _ignoring(getattr(ExtensionFileLoader, name), name))
+
+
+def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None:
+    """What a replay's results are compared by, if not by themselves.
+
+    Not every actor can be saved with every reply. One whose replay shows other addresses, and no more, goes on.
+    """
+    actor = process.actor
+    if actor is None or run.deterministic or not (digests := Noise.look_at_results(results)):
+        return None
+    if actor.settings.must_be_exact:
+        return None
+    whole, without_addresses = digests
+    if not run.finished:
+        record(_REPLY, whole)
+    elif recall(_REPLY) not in (None, (whole,)):
+        actor.warn(
+            "addresses",
+            "has been recovered, and its objects have other addresses than its replies showed, by `id` or a `repr`.",
+        )
+    return dumps(without_addresses)
 
 
 def _ignoring(real: Any, _name: str) -> Any:

@@ -16,7 +16,7 @@ from upwell._generators import DynamicObjectRefGenerator
 from upwell._process import process
 from upwell._serialization import detached, dumps
 from upwell._submission import unpack
-from upwell._worker import failures
+from upwell._worker import failures, noise
 from upwell._worker.items import SavedItems
 from upwell._worker.results import FAILED, results_of
 from upwell.exceptions import TaskCancelledError
@@ -66,7 +66,7 @@ class Performance:
                 self._yielded = []
                 positional, keywords = unpack(self._args, self._needed)
                 results = await self._take(find_function()(*positional, **keywords))
-                return self.cancelled() if self.is_cancelled else (results, None)
+                return self.cancelled() if self.is_cancelled else (results, noise.stand_in_for(self._run, results))
             except SystemExit:
                 raise
             except BaseException as error:

@@ -27,7 +27,7 @@ from upwell._native import (
 from upwell._process import process, thread
 from upwell._recording import told
 from upwell._submission import unpack
-from upwell._worker import checkpoints, failures, gpus, interruptions, randomness
+from upwell._worker import checkpoints, failures, gpus, interruptions, noise, randomness
 from upwell._worker.actors import HostedActor
 from upwell._worker.inputs import made, maps
 from upwell._worker.library import Library
@@ -146,13 +146,13 @@ class Worker:
             process.actor.clean_up()
         self._output.finish_lines()
 
-    def is_saved_with_reply(self, run: Run, outcome: Outcome) -> bool:
+    def is_saved_with_reply(self, run: Run) -> bool:
         """For a concurrent actor's threads, as are the next two."""
         actor = process.actor
         assert actor is not None
         if gpus.are_present:
             actor.look_for_gpu()
-        if _take_noise(outcome[0] if outcome[1] is None else ()) and actor.is_due_for_noise(run):
+        if _take_noise() and actor.is_due_for_noise(run):
             actor.has_unsaved_noise = True
         is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable
         return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
@@ -200,6 +200,7 @@ class Worker:
                     returned = function(*positional, **keywords)
                     results = results_of(label, returns, returned)
                     del returned
+                    digest_of = noise.stand_in_for(run, results) if kind != "task" else None
                 else:
                     performance = Performance(self._session, run, (label, returns, args, needed))
                     self._count_call(function, performance.manner.max_calls)
@@ -233,7 +234,7 @@ class Worker:
                 actor.is_due_at_birth(run) if kind == "constructor" else made.has_news and actor.look_for_shared_files()
             )
             is_due = is_due or actor.settings.checkpoint == "every_call"
-            if _take_noise(results if digest_of is None else ()) and not is_due:
+            if _take_noise() and not is_due:
                 is_due = actor.is_due_for_noise(run)
             if self._probe is not None and not is_due:
                 is_due = self._probe.wants_checkpoint(actor)
@@ -252,6 +253,7 @@ class Worker:
         else:
             randomness.end_task()
             _take_noise()
+            Noise.take_written()
             if self.snapshots.is_in_use:
                 self.snapshots.end_task(run)
             told.clear()

@@ -1,4 +1,4 @@
-# Bug F13: open.
+# Bug F13: fixed.
 """A task adds five episodes to a file by way of C, as HDF5 does, and loses its node. Its replay adds them again.
 Right: the file has each once."""
 

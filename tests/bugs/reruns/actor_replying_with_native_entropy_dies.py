@@ -5,6 +5,7 @@ After the deaths of a node and of their workers they are dead for good. They sho
 import _ssl
 import ctypes
 import secrets
+import threading
 
 from _tools import *
 
@@ -54,18 +55,31 @@ class Async(Sessions):
         return self.tokens[-1]
 
 
+@ray.remote(num_cpus=0)
+class Busy:
+    """It can have neither an image nor a pickle with a reply."""
+
+    def __init__(self):
+        self.count = 0
+        threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+
+    def add(self):
+        self.count += 1
+        return self.count, repr(self)
+
+
 def main():
     start()
+    get((busy := Busy.remote()).add.remote())
     actors = [ray.remote(num_cpus=0)(cls).remote() for cls in Sessions.__subclasses__()]
     rounds = [get([actor.open.remote() for actor in actors]) for _ in range(3)]
     kill(node_of("actors", "OpenSsl"))
     rounds += [answer([actor.open.remote() for actor in actors]) for _ in range(2)]
-    for actor in () if CONTROL else actors:
+    for actor in () if CONTROL else [*actors, busy]:
         ray.kill(actor, no_restart=False)
     kept = [answer(actor.all.remote()) for actor in actors]
-    return differs(
-        [[tokens[place] for tokens in rounds] == own for place, own in enumerate(kept)], [True] * len(actors)
-    )
+    are_kept = [[tokens[place] for tokens in rounds] == own for place, own in enumerate(kept)]
+    return differs((are_kept, answer(busy.add.remote())[0]), ([True] * len(actors), 2))
 
 
 run(main)

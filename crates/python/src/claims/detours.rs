@@ -37,7 +37,10 @@ fn divert<const CALL: c_long>(name: &CStr) -> Option<()> {
     // SAFETY: both names end with a NUL, nothing is loaded, and a function's code can be read.
     let start = unsafe {
         let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
-        let function = ptr::NonNull::new(libc::dlsym(ptr::NonNull::new(library)?.as_ptr(), name.as_ptr()))?;
+        let found = libc::dlsym(ptr::NonNull::new(library)?.as_ptr(), name.as_ptr());
+        #[cfg(target_env = "gnu")]
+        let found = crate::noise::past_stub(found);
+        let function = ptr::NonNull::new(found)?;
         function.addr().get() + if function.cast::<[u8; 4]>().read() == BRANCH_TARGET { 4 } else { 0 }
     };
     let distance = (handle::<CALL> as *const ()).addr().wrapping_sub(start + JUMP_BYTES).cast_signed();

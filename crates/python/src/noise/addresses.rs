@@ -1,62 +1,80 @@
-//! Finds this process's addresses in a pickle, as `id`, a default `repr` or `threading.get_ident` leaves them there.
+//! Finds addresses in a pickle, as `id`, a default `repr` or `threading.get_ident` leaves them there.
 
-use std::ops::RangeInclusive;
-use std::sync::LazyLock;
+use std::ops::{Range, RangeInclusive};
 
 /// The opcode of a long integer, and the length of one that is an address.
 const LONG_OF_SIX_BYTES: [u8; 2] = [0x8a, 6];
+/// A larger piece of a pickle is one string.
+const MAX_FRAME_BYTES: usize = 256 << 10;
 const HEX_DIGITS: usize = 12;
 const DECIMAL_DIGITS: RangeInclusive<usize> = 14..=15;
-const ALIGNMENT_BYTES: usize = 8;
-const PAGE_BYTES: usize = 4096;
-/// The kernel is asked only about what is this near the heap or the libraries.
-const NEAR_BYTES: usize = 1 << 40;
+/// Where Linux puts the heap and the mappings, on x86-64.
+const ADDRESSES: Range<u64> = 0x5500_0000_0000..0x8000_0000_0000;
+const ALIGNMENT_BYTES: u64 = 8;
+const PAGE_BYTES: u64 = 4096;
 
-// SAFETY: this only asks where the heap ends.
-static HEAP: LazyLock<usize> = LazyLock::new(|| unsafe { libc::sbrk(0) }.addr());
-
-pub fn has_any(pickle: &[u8]) -> bool {
-    has_integer(pickle) || has_text(pickle)
+/// A number that looks like an address. Every process finds the same ones in a pickle.
+pub struct Address {
+    pub place: Range<usize>,
+    number: u64,
 }
 
-fn has_integer(pickle: &[u8]) -> bool {
-    memchr::memmem::find_iter(pickle, &LONG_OF_SIX_BYTES).any(|at| {
-        let bytes = pickle.get(at + LONG_OF_SIX_BYTES.len()..).and_then(<[u8]>::first_chunk::<6>);
-        bytes.is_some_and(|bytes| is_address(bytes.iter().rfold(0, |number, byte| number << 8 | usize::from(*byte))))
-    })
-}
-
-/// Any run of digits that is long enough covers one of the bytes that are looked at first.
-fn has_text(pickle: &[u8]) -> bool {
-    let mut at = HEX_DIGITS - 1;
-    while at < pickle.len() {
-        if pickle[at].is_ascii_hexdigit() {
-            let start = at - pickle[..at].iter().rev().take_while(|it| it.is_ascii_hexdigit()).count();
-            at += pickle[at..].iter().take_while(|it| it.is_ascii_hexdigit()).count();
-            if at - start >= HEX_DIGITS && spells_address(&pickle[start..at]) {
-                return true;
-            }
-        }
-        at += HEX_DIGITS;
+impl Address {
+    fn at(place: Range<usize>, number: u64) -> Option<Self> {
+        (ADDRESSES.contains(&number) && number.is_multiple_of(ALIGNMENT_BYTES)).then_some(Address { place, number })
     }
-    false
+
+    /// The object may have been freed by now, but the memory around it seldom has.
+    pub fn is_mapped(&self) -> bool {
+        let page = std::ptr::without_provenance_mut((self.number - self.number % PAGE_BYTES) as usize);
+        // SAFETY: the kernel only looks the page up, and writes one byte.
+        unsafe { libc::mincore(page, 1, &mut 0) == 0 }
+    }
 }
 
-/// The run may begin with the string's length, or end with the next opcode, if that byte happens to be a digit.
-fn spells_address(run: &[u8]) -> bool {
-    let spells = |digits: &[u8], radix| {
-        str::from_utf8(digits).ok().and_then(|it| usize::from_str_radix(it, radix).ok()).is_some_and(is_address)
+pub fn find(pickle: &[u8]) -> impl Iterator<Item = Address> {
+    let opcodes = if pickle.len() <= MAX_FRAME_BYTES { pickle } else { &[] };
+    let integers = memchr::memmem::find_iter(opcodes, &LONG_OF_SIX_BYTES).filter_map(|at| {
+        let start = at + LONG_OF_SIX_BYTES.len();
+        let bytes = pickle[start..].first_chunk::<6>()?;
+        Address::at(start..start + bytes.len(), bytes.iter().rfold(0, |number, byte| number << 8 | u64::from(*byte)))
+    });
+    integers.chain(runs_of_digits(pickle).filter_map(|run| spelt_in(pickle, run)))
+}
+
+/// Those that are long enough. Each covers one of the bytes that are looked at first.
+fn runs_of_digits(pickle: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let at = (end + HEX_DIGITS - 1..pickle.len()).step_by(HEX_DIGITS).find(|at| is_digit(&pickle[*at]))?;
+        end = at + pickle[at..].iter().take_while(|it| is_digit(it)).count();
+        Some(at - pickle[..at].iter().rev().take_while(|it| is_digit(it)).count()..end)
+    })
+    .filter(|run| run.len() >= HEX_DIGITS)
+}
+
+fn is_digit(byte: &u8) -> bool {
+    // A table, since no branch could be foretold in a hash's digits.
+    const DIGITS: [bool; 256] = {
+        let (mut digits, mut byte) = ([false; 256], 0);
+        while byte < digits.len() {
+            digits[byte] = (byte as u8).is_ascii_hexdigit();
+            byte += 1;
+        }
+        digits
     };
-    let unpadded = &run[run.iter().take_while(|it| **it == b'0').count()..];
-    (unpadded.len() <= HEX_DIGITS + 1 && unpadded.windows(HEX_DIGITS).any(|it| spells(it, 16)))
-        || (run.len() <= DECIMAL_DIGITS.end() + 1
-            && DECIMAL_DIGITS.flat_map(|count| run.windows(count)).any(|it| spells(it, 10)))
+    DIGITS[usize::from(*byte)]
 }
 
-/// The object may have been freed by now, but the memory around it seldom has.
-fn is_address(number: usize) -> bool {
-    let is_near = [*HEAP, (&raw const HEAP).addr()].iter().any(|known| known.abs_diff(number) < NEAR_BYTES);
-    let page = std::ptr::without_provenance_mut(number - number % PAGE_BYTES);
-    // SAFETY: the kernel only looks the page up, and writes one byte.
-    is_near && number.is_multiple_of(ALIGNMENT_BYTES) && unsafe { libc::mincore(page, 1, &mut 0) } == 0
+/// The run may begin with zeros or with one other digit, such as the string's length, or end with the next opcode.
+fn spelt_in(pickle: &[u8], run: Range<usize>) -> Option<Address> {
+    let start = run.start + pickle[run.clone()].iter().take_while(|it| **it == b'0').count();
+    let spelt = |count: usize, radix| {
+        let starts = (count..=count + 1).contains(&(run.end - start)).then(|| start..=run.end - count)?;
+        starts.rev().find_map(|at| {
+            let digits = str::from_utf8(&pickle[at..at + count]).ok()?;
+            Address::at(at..at + count, u64::from_str_radix(digits, radix).ok()?)
+        })
+    };
+    spelt(HEX_DIGITS, 16).or_else(|| DECIMAL_DIGITS.rev().find_map(|count| spelt(count, 10)))
 }

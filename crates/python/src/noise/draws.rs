@@ -1,20 +1,23 @@
-//! Notices that a library's native code draws entropy.
+//! Notices that a library's native code draws entropy, or adds to a file.
 //!
 //! To record it would put every key of TLS in the log, and would not make a pool repeat itself, since OpenSSL stirs the
 //! time and the PID into its own. But it asks for the PID at each draw, to see whether it has been forked, and that shows.
 //!
 //! A library may make these calls in a signal's handler or in its allocator, so they are only noted, without a lock.
 
-use std::ffi::{CStr, c_void};
+use std::ffi::{CStr, c_int, c_void};
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 use pyo3::ffi;
 
+use super::writes;
+
 const MAX_CALLERS: usize = 256;
 
 /// What has been done from one place, as bits. These two are cleared by each look...
-const DREW: u8 = 1;
+const MADE_NOISE: u8 = 1;
 const ASKED_PID: u8 = 2;
 /// ...and this is not. What was drawn is fit to be a key, or the seed of a pool.
 const MAY_HAVE_POOL: u8 = 4;
@@ -28,6 +31,8 @@ struct Caller {
 
 static CALLERS: [Caller; MAX_CALLERS] =
     [const { Caller { address: AtomicUsize::new(0), deeds: AtomicU8::new(0), library: OnceLock::new() } }; MAX_CALLERS];
+/// What the interpreter does is recorded.
+pub static INTERPRETERS_CODE: OnceLock<Range<usize>> = OnceLock::new();
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 /// The first use of a thread-local variable may allocate, and that of a key does not.
 static IS_IGNORED: OnceLock<libc::pthread_key_t> = OnceLock::new();
@@ -42,6 +47,7 @@ pub enum Function {
     GetPid,
     Open,
     OpenAt,
+    OpenStream,
     /// One whose every call is a draw.
     Generator,
 }
@@ -74,20 +80,25 @@ pub fn set_ignored(is_ignored_now: bool) -> bool {
 /// Runs just ahead of the function itself. It leaves `errno` alone.
 #[allow(dead_code, reason = "as for `Function`")]
 pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller: usize) {
-    let draw = |flags: usize| if flags as u32 == 0 { DREW | MAY_HAVE_POOL } else { DREW };
+    if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) {
+        return;
+    }
+    // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
+    // SAFETY: it only reads a key of the thread's.
+    let counts = || !is_ignored() && !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null();
+    let draw = |flags: usize| if flags as u32 == 0 { MADE_NOISE | MAY_HAVE_POOL } else { MADE_NOISE };
     let mut deeds = match function {
         Function::GetRandom => draw(arguments[2]),
         Function::GetEntropy => draw(0),
         Function::Syscall if arguments[0] == libc::SYS_getrandom as usize => draw(arguments[3]),
         Function::GetPid => ASKED_PID,
-        Function::Open if is_device_of_entropy(arguments[0]) => DREW,
-        Function::OpenAt if is_device_of_entropy(arguments[1]) => DREW,
-        Function::Generator => DREW,
+        Function::Open if counts() => handle_open(arguments[0], arguments[1] as c_int),
+        Function::OpenAt if counts() => handle_open(arguments[1], arguments[2] as c_int),
+        Function::OpenStream if counts() => handle_open(arguments[0], flags_of_mode(arguments[1])),
+        Function::Generator => MADE_NOISE,
         _ => return,
     };
-    // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
-    // SAFETY: it only reads a key of the thread's.
-    if is_ignored() || unsafe { ffi::PyGILState_GetThisThreadState() }.is_null() {
+    if !counts() {
         deeds &= MAY_HAVE_POOL;
     }
     let claim = |it: &&Caller| match it.address.load(Relaxed) {
@@ -100,32 +111,48 @@ pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller
     }
 }
 
-fn is_device_of_entropy(path: usize) -> bool {
-    // SAFETY: whoever opens a file names it by a C string.
-    path != 0 && [c"/dev/urandom", c"/dev/random"].contains(&unsafe { CStr::from_ptr(path as *const _) })
+/// A replay may write a file that is begun afresh, since that ends the same. It may not add to one, or update it.
+fn handle_open(path: usize, flags: c_int) -> u8 {
+    let Some(path) = text_at(path) else { return 0 };
+    let is_written = flags & libc::O_ACCMODE != libc::O_RDONLY && writes::note(path);
+    let is_noise = (is_written && flags & libc::O_TRUNC == 0) || [c"/dev/urandom", c"/dev/random"].contains(&path);
+    if is_noise { MADE_NOISE } else { 0 }
 }
 
-/// Whether there has been a draw since last time.
+fn flags_of_mode(mode: usize) -> c_int {
+    match text_at(mode).map_or(&[][..], CStr::to_bytes) {
+        [b'w', ..] => libc::O_WRONLY | libc::O_TRUNC,
+        mode if mode.starts_with(b"a") || mode.contains(&b'+') => libc::O_WRONLY,
+        _ => libc::O_RDONLY,
+    }
+}
+
+fn text_at<'a>(argument: usize) -> Option<&'a CStr> {
+    // SAFETY: the function that is about to be called takes it for a C string.
+    (argument != 0).then(|| unsafe { CStr::from_ptr(argument as *const _) })
+}
+
+/// Whether there has been any since last time.
 pub fn take() -> bool {
     if !HAS_NEWS.swap(false, Relaxed) {
         return false;
     }
     let callers = || CALLERS.iter().take_while(|it| it.address.load(Relaxed) != 0).filter(|it| it.library().is_some());
     let has_pool = |library| callers().any(|it| it.library() == library && it.deeds.load(Relaxed) & MAY_HAVE_POOL != 0);
-    let mut has_drawn = false;
+    let mut is_noisy = false;
     for caller in callers() {
         let deeds = caller.deeds.fetch_and(MAY_HAVE_POOL, Relaxed);
-        has_drawn |= deeds & DREW != 0 || (deeds & ASKED_PID != 0 && has_pool(caller.library()));
+        is_noisy |= deeds & MADE_NOISE != 0 || (deeds & ASKED_PID != 0 && has_pool(caller.library()));
     }
-    has_drawn
+    is_noisy
 }
 
 impl Caller {
-    /// None for the interpreter, whose draws are recorded, and for the engine.
+    /// None for the engine.
     fn library(&self) -> Option<usize> {
         *self.library.get_or_init(|| {
-            let own = [ffi::Py_IsInitialized as *const c_void, take as *const c_void].map(library_at);
-            Some(library_at(self.address.load(Relaxed) as *const c_void)).filter(|it| !own.contains(it))
+            let own = library_at(take as *const c_void);
+            Some(library_at(self.address.load(Relaxed) as *const c_void)).filter(|it| *it != own)
         })
     }
 }

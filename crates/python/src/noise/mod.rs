@@ -4,12 +4,18 @@ mod addresses;
 mod draws;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
+mod writes;
 
+use std::ffi::OsString;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::prelude::*;
+use upwell_client::Outgoing;
+use upwell_protocol::Digest;
 
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+pub use self::rebinding::past_stub;
 use crate::payload::Source;
 
 /// There has been some since the process was last saved for it.
@@ -18,10 +24,29 @@ static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
 
 /// For a value that a worker's step is about to give away.
 pub fn look_at(payload: &Bound<PyAny>) {
-    let has_address = |source: Source| source.outgoing().stream.into_iter().any(addresses::has_any);
-    if draws::is_watching() && Source::new(None, payload).is_ok_and(has_address) {
+    if draws::is_watching() {
+        _ = Source::new(None, payload).map(|source| note_addresses(&source.outgoing()));
+    }
+}
+
+/// Returns whether it has anything that looks like one.
+fn note_addresses(payload: &Outgoing) -> bool {
+    let mut found = payload.stream.iter().flat_map(|piece| addresses::find(piece)).peekable();
+    let has_any = found.peek().is_some();
+    if found.any(|address| address.is_mapped()) {
         IS_NOTED.store(true, Relaxed);
     }
+    has_any
+}
+
+fn digest_without_addresses(payload: &Outgoing) -> Digest {
+    let blank = |piece: &&[u8]| {
+        let mut blanked = piece.to_vec();
+        addresses::find(piece).for_each(|address| blanked[address.place].fill(b'0'));
+        blanked
+    };
+    let pieces: Vec<_> = payload.stream.iter().map(blank).collect();
+    Outgoing { stream: pieces.iter().map(Vec::as_slice).collect(), ..payload.clone() }.digest()
 }
 
 /// For the arguments of a call, or an item. The process may be a restored one when this returns.
@@ -63,9 +88,21 @@ impl Noise {
     }
 
     #[staticmethod]
-    #[pyo3(signature = (results=Vec::new()))]
-    fn take(results: Vec<Bound<PyAny>>) -> bool {
-        results.iter().for_each(look_at);
+    fn take() -> bool {
         is_noted() && IS_NOTED.swap(false, Relaxed)
+    }
+
+    #[staticmethod]
+    fn take_written() -> Vec<OsString> {
+        writes::take()
+    }
+
+    #[staticmethod]
+    fn look_at_results(results: Vec<Bound<PyAny>>) -> Option<(Vec<u8>, Vec<u8>)> {
+        let sources: Vec<_> = results.iter().map(|it| Source::new(None, it).ok()).collect::<Option<_>>()?;
+        let payloads = || sources.iter().map(Source::outgoing);
+        let digests = |digest: fn(&Outgoing) -> Digest| payloads().flat_map(|it| digest(&it).0).collect();
+        let has_any = payloads().filter(note_addresses).count() > 0;
+        has_any.then(|| (digests(|it| it.digest()), digests(digest_without_addresses)))
     }
 }

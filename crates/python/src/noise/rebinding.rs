@@ -1,4 +1,4 @@
-//! Puts a stub between libraries and each function by which they get entropy. It notes the call, and goes on to the function.
+//! Puts a stub between libraries and each function by which they get entropy or open a file. It notes the call, and goes on to the function.
 //!
 //! A library that is loaded later, or `ctypes`, finds the stub in this process's copy of the symbol table. One that is
 //! loaded already has it put in the place of the function's address. No code is changed, and no other program inherits it.
@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{mem, ptr, slice};
 
-use super::draws::{Function, handle_call, library_at};
+use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
 
 const C: &CStr = c"libc.so.6";
 const CPP: &CStr = c"libstdc++.so.6";
@@ -50,7 +50,7 @@ static STUBS: [Stub; 12] = [
     stub!(C, c"syscall", Syscall),
     stub!(C, c"getpid", GetPid),
     stub!(C, c"open", Open),
-    stub!(C, c"fopen", Open),
+    stub!(C, c"fopen", OpenStream),
     stub!(C, c"__open_2", Open),
     stub!(C, c"openat", OpenAt),
     stub!(C, c"arc4random", Generator),
@@ -68,6 +68,12 @@ pub fn install() {
     }
     // SAFETY: the callback takes its last argument for a file.
     unsafe { libc::dl_iterate_phdr(Some(rebind_library), (&raw mut memory).cast()) };
+}
+
+/// For whoever would change a function's code, and has looked it up by name.
+pub fn past_stub(function: *mut c_void) -> *mut c_void {
+    let stub = STUBS.iter().find(|stub| stub.code as usize == function.addr());
+    stub.map_or(function, |stub| stub.real.load(Relaxed) as *mut c_void)
 }
 
 impl Stub {
@@ -96,12 +102,15 @@ unsafe extern "C" fn rebind_library(library: *mut libc::dl_phdr_info, _: usize, 
     unsafe {
         let (library, memory) = (&*library, &*memory.cast::<File>());
         let segments = slice::from_raw_parts(library.dlpi_phdr, library.dlpi_phnum.into());
-        for segment in segments.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W != 0) {
+        for segment in segments.iter().filter(|it| it.p_type == libc::PT_LOAD) {
             let start = (library.dlpi_addr + segment.p_vaddr) as usize;
-            if library_at(start as *const c_void) == library_at(install as *const c_void) {
-                break;
-            }
             let end = (start + segment.p_filesz as usize) / size_of::<usize>() * size_of::<usize>();
+            if (start..end).contains(&(pyo3::ffi::Py_IsInitialized as *const c_void).addr()) {
+                INTERPRETERS_CODE.get_or_init(|| start..end);
+            }
+            if segment.p_flags & libc::PF_W == 0 || library_at(start as _) == library_at(install as _) {
+                continue;
+            }
             for at in (start.next_multiple_of(size_of::<usize>())..end).step_by(size_of::<usize>()) {
                 let word = *(at as *const usize);
                 if let Some(stub) = STUBS.iter().find(|it| word != 0 && it.real.load(Relaxed) == word) {

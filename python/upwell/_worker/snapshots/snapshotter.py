@@ -44,6 +44,8 @@ _PICKLE_GAP_S = 10.0
 _WRITER_TICK_S = 0.001
 _FAILURES_BEFORE_PICKLES = 3
 """Until then a replay is short enough, and is exact where a pickle may not be."""
+_FAILING_SHARE = 0.1
+"""Of a noisy step's time, which may go on savepoints that fail."""
 _QUIET_TASK_S = 60.0
 """Nobody is told that a younger task can have no savepoint."""
 _QUIET_MISHAPS = 4
@@ -64,7 +66,7 @@ class Snapshotter:
         self._writing = Writing(session, self.capturer)
         self._pace = Pace()
         self._has_no_pickle = False
-        self._pickled_s = 0.0
+        self._pickled_s = self._noise_waits_until_s = 0.0
         self._is_capturing = self._is_for_noise = False
         self._step: tuple[bytes, float] | None = None
         """The last that was found to be long, and when."""
@@ -97,6 +99,7 @@ class Snapshotter:
         if self.is_in_use:
             self._writing, self._pace, self._step = Writing(self._session, self.capturer), Pace(), None
             self.is_in_use = self._has_no_pickle = False
+            self._noise_waits_until_s = 0.0
         self._pace.restart()
 
     def is_time_to_try_pickle(self) -> bool:
@@ -178,22 +181,22 @@ class Snapshotter:
     def _take_for_noise(self) -> None:
         """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""
         run, actor = thread.run, process.actor
-        if (
-            run is None
-            or run.deterministic
-            or run.finished
-            or threading.current_thread() is not threading.main_thread()
-        ):
+        if run is None or run.deterministic or run.finished or self._is_capturing:
+            return
+        if threading.current_thread() is not threading.main_thread() or time.monotonic() < self._noise_waits_until_s:
             return
         if actor and not (hasattr(actor, "settings") and actor.has_images_with_replies()):
             return
-        if self._is_capturing or self._pace.failures >= _FAILURES_BEFORE_PICKLES or self.obstacle():
+        if self.obstacle() or Recorder.is_replaying():
             return
         Noise.take()
-        self._is_for_noise = True
+        for path in Noise.take_written() if actor is None else ():
+            made.note(path)  # Or else a savepoint would miss a scratch file that a replay would have made again.
+        self._is_for_noise, began_s = True, time.monotonic()
         try:
             if not self._take_at_once(run):
                 Noise.note()
+                self._noise_waits_until_s = began_s + (time.monotonic() - began_s) / _FAILING_SHARE
         finally:
             self._is_for_noise = False
 
