@@ -7,6 +7,7 @@ import dataclasses
 import datetime
 import functools
 import gc
+import sys
 import time
 from collections.abc import Callable
 from types import FrameType
@@ -130,7 +131,9 @@ def _record_datetime() -> None:
 
     def utcnow(cls: Any) -> Any:
         if not (frame := sites.caller()):
-            return real["utcnow"](cls)
+            return sites.call_from(sys._getframe().f_back, real["utcnow"], cls)
+        if sys.version_info >= (3, 12):
+            sites.call_from(frame, real["utcnow"], datetime.datetime)  # It is deprecated, and says so.
         moment = present(datetime.datetime, frame, datetime.timezone.utc)
         return cls(*moment.timetuple()[:6], moment.microsecond, None)
 

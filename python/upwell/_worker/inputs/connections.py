@@ -5,10 +5,11 @@ from __future__ import annotations
 import _sqlite3
 import functools
 import random
+import sys
 from collections.abc import Callable
 from typing import Any
 
-from upwell._worker.inputs import outside, sqlite_functions
+from upwell._worker.inputs import outside, sites, sqlite_functions
 
 _OPTIONS = "timeout", "detect_types", "isolation_level", "check_same_thread", "factory", "cached_statements", "uri"
 _REPEATABLE = (
@@ -63,6 +64,17 @@ class Connection(_sqlite3.Connection):
     __slots__ = ("__weakref__", "_setup")
     _setup: Setup
 
+    def __init__(self, *args: Any, **keywords: Any) -> None:
+        """It may be called again, for another database. From Python 3.13 on that empties the slots."""
+        slots = {name: getattr(self, name) for name in ("_setup", "_session") if hasattr(self, name)}
+        try:
+            super().__init__(*args, **keywords)
+        finally:
+            for name, value in slots.items():
+                setattr(self, name, value)
+            if slots:
+                self._setup.obstacle, self._setup.is_closed = "__init__", False
+
     def close(self) -> None:
         super().close()
         self._setup.is_closed = True
@@ -85,7 +97,7 @@ def _noting(name: str) -> Callable[..., Any]:
     def method(self: Connection, *args: Any, **keywords: Any) -> Any:
         if name == "blobopen":
             self.go_live()
-        result = getattr(_sqlite3.Connection, name)(self, *args, **keywords)
+        result = sites.call_from(sys._getframe().f_back, getattr(_sqlite3.Connection, name), self, *args, **keywords)
         if name in _UNREPEATABLE:
             self._setup.obstacle = name
         else:  # One that is made again replaces the last.

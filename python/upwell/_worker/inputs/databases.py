@@ -46,9 +46,11 @@ def _adapt(native: Any) -> None:
         Recorder.note_unrecorded()
         if not is_clock_recorded:
             _warn_of_clock()
-        options = connections.options_of(args, keywords)
-        if (factory := options.pop("factory", native.Connection)) is not native.Connection:
-            return connections.Dice().open(lambda: real(database, factory=factory, **options))
+        options, frame = connections.options_of(args, keywords), sys._getframe().f_back
+        if options.pop("factory", native.Connection) is not native.Connection:
+            return connections.Dice().open(lambda: sites.call_from(frame, real, database, *args, **keywords))
+        if args and sys.version_info >= (3, 13):
+            sites.call_from(frame, real, ":memory:", *args).close()  # To pass those so is deprecated, and it says so.
         if path := _file_of(database, is_uri=bool(options.get("uri"))):
             return _connect_to_file(real, outside.asker(), database, path, options)
         return connections.connect(real, database, options, connections.Connection)

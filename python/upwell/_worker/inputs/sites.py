@@ -6,7 +6,7 @@ import enum
 import functools
 import os
 import sys
-from types import FrameType
+from types import FrameType, FunctionType
 from typing import Any
 
 from upwell._native import Recorder, StandIn
@@ -17,6 +17,7 @@ _STANDARD = os.path.dirname(os.__file__) + os.sep
 _IMPORTER = "<frozen importlib"
 _FRAMES_IN_SITE = 5
 """Enough to get from `os.urandom`, through `secrets` and `random`, to the code that wanted it."""
+_CALL = (lambda function, args, keywords: function(*args, **keywords)).__code__
 
 
 class Author(enum.Enum):
@@ -70,6 +71,14 @@ def at(frame: FrameType | None, *what: object, depth: int = _FRAMES_IN_SITE) -> 
 @functools.lru_cache(4096)
 def _site(places: Any, what: object) -> int:
     return site_of([(os.path.basename(filename), *rest) for filename, *rest in places], what)
+
+
+def call_from(frame: FrameType | None, function: Any, /, *args: Any, **keywords: Any) -> Any:
+    """For a native function that may warn. A warning names its caller's line, and is filtered by that one's module."""
+    if frame is None:
+        return function(*args, **keywords)
+    code = _CALL.replace(co_filename=frame.f_code.co_filename, co_firstlineno=frame.f_lineno or 1)
+    return FunctionType(code, frame.f_globals)(function, args, keywords)
 
 
 def replace(owner: Any, name: str, replacement: Any, guard: Any = None) -> Any:

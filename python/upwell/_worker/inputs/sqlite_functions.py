@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import _sqlite3
 import ctypes
-import itertools
 import threading
 from collections.abc import Callable
 from ctypes import CFUNCTYPE, POINTER, c_char_p, c_int, c_int64, c_ssize_t, c_void_p
@@ -18,9 +17,11 @@ _COPY_IT = c_ssize_t(-1)
 _LENGTH_LIMIT = 0
 
 _library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
-_keys = itertools.count(1)
-_functions: dict[int, Callable[..., Any]] = {}
-"""SQLite holds each one's key, until its connection is closed."""
+_functions: dict[tuple[int, int], Callable[..., Any]] = {}
+"""By the address of a connection and the number of arguments, until another connection has that address.
+
+SQLite could say when one is closed. But an exception may be on its way just then, and a callback would swallow it.
+"""
 _opening = threading.local()
 
 
@@ -47,27 +48,23 @@ def _ask(name: str, returns: Any, *args: Any) -> Any:
 @CFUNCTYPE(c_int, c_void_p, c_void_p, c_void_p)  # type: ignore[untyped-decorator]
 def _define(database: int, _error: int, _interface: int) -> int:
     for name, arguments, function in getattr(_opening, "functions", ()):
-        _functions[key := next(_keys)] = function
-        what = c_char_p(name), arguments, _UTF8_AND_INNOCUOUS, c_void_p(key)
-        _library.sqlite3_create_function_v2(c_void_p(database), *what, _call, None, None, _forget)
+        _functions[database, arguments] = function
+        what = c_char_p(name), arguments, _UTF8_AND_INNOCUOUS, None
+        _library.sqlite3_create_function(c_void_p(database), *what, _call, None, None)
     return 0
 
 
 @CFUNCTYPE(None, c_void_p, c_int, POINTER(c_void_p))  # type: ignore[untyped-decorator]
 def _call(address: int, count: int, values: Any) -> None:
     context = c_void_p(address)
-    function = _functions[_ask("user_data", c_void_p, context)]
+    database = _ask("context_db_handle", c_void_p, context)
+    function = _functions[database, count]
     if not count:
         _ask("result_int64", None, context, c_int64(function()))
         return
     size = _ask("value_int64", c_int64, c_void_p(values[0]))
-    if size > _ask("limit", c_int, c_void_p(_ask("context_db_handle", c_void_p, context)), _LENGTH_LIMIT, -1):
+    if size > _ask("limit", c_int, c_void_p(database), _LENGTH_LIMIT, -1):
         _ask("result_error_toobig", None, context)
     else:
         drawn = function(size)
         _ask("result_blob", None, context, drawn, len(drawn), _COPY_IT)
-
-
-@CFUNCTYPE(None, c_void_p)  # type: ignore[untyped-decorator]
-def _forget(key: int) -> None:
-    del _functions[key]
