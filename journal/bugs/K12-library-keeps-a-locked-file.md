@@ -19,11 +19,27 @@ four deaths with a call in flight, and a new process found the same rows in Duck
 **Cost.** A call that changes such a file waits for an image, so an insert into DuckDB took 0.19 s on a busy machine. A file of up to 64 MB is read whole for each. A process that holds a lock, even to read,
 stands still until its image has been written, since the writer shares the lock.
 
+## A shared lock, or a file that each call opens anew
+
+What an *unanswered* call had written to LMDB, or to an HDF5 file that it then closed, was written again. Another process may use such a file at any time, so nothing was put back.
+
+[A claim](K54-restore-undoes-anothers-writes.md) now says whether one has. A plain actor's image holds these files too, and a restore puts them back if every change since is its own and it can have their locks to itself.
+Otherwise it goes on with them as they are (`_worker/snapshots/shared_files.py`). A file that is closed again is known by its lock, for which `flock` and `fcntl` have detours once the actor has had an image with a reply.
+
+The test is `unanswered_call_writes_a_shared_file_twice.py`. By hand, LMDB with and without `writemap`, and h5py and DuckDB opened in each call, were each exact through twenty kills at random moments. With two
+actors and a driver writing in turn, and kills, none of the three lost a row.
+
+Each such image reads up to 64 MB more. A call of twenty commits to a small LMDB took 0.2 s on a busy machine. A process that reads the file during the recovery may miss the unanswered call's rows until they are written again.
+
 ## Still open
 
-What an *unanswered* call had written stays, and is written again, if the lock is shared, as LMDB's is: `unanswered_call_writes_a_shared_file_twice.py`. Another process may have written
-since, and the file does not say who wrote what, so to put it back could lose another's rows. The same goes, with a warning, for a file of over 64 MB, which would have to be read for every reply,
-and for a constructor that had not ended. An actor with threads and either kind of file has no image, and can still die in its replay. So can one that opens the file in a method and dies
-within seconds, or that opens and closes it in each call. Only a record of every native write would cure these.
+An unanswered call's writes are still made twice in these cases.
+
+- Another process has used the file since the image. No restore can part the two's writes, so that stays.
+- The file has over 64 MB: `unanswered_call_writes_a_large_file_twice.py`. If it is kept locked, there is a warning. The detours could save what each write overwrites, which was not tried.
+- The constructor had not ended, or the file is closed by each call and this was one of the first two that wrote to it.
+
+An actor with threads can still die in its replay if it has a large or shared file, opens one in a method and dies within seconds, or opens and closes it in each call. To put a shared file back would undo answered calls
+for as long as the replay took, while others can read and write it.
 
 A frozen process keeps its lock, so its successor waits, with a warning, until it wakes or ends.

@@ -938,6 +938,9 @@ def claim_file(path: str, *, is_mapped: bool = False, tenure: int | None = None)
 def keep_claims(paths: list[str]) -> None:
     """Changes to any others are no longer noted."""
 
+def take_brief_locks() -> list[tuple[str, bool]]:
+    """The files that native code has locked whole since this was last asked, and whether each was by `flock`."""
+
 def has_only_changes_of(path: str, tenure: int) -> bool:
     """Whether the file and its journals are empty, or as the process that had this tenure left them."""
 

@@ -1,19 +1,45 @@
-# Bug K12: open.
-"""A library shares its lock with other processes, as LMDB does, and its actor dies in a call that has written. Nothing
-tells that write from another process's, so it stays, and is made again. It should be there once."""
+# Bug K12: fixed.
+"""One library shares its lock with other processes, as LMDB does, and another opens its file anew in each call. Their
+actors die in calls that have written, and those writes were made again. They should be there once. After another
+process has written too, nothing may be undone."""
 
 import fcntl
 
 from harness import *
 from _tools import *
-from _locked import Table, survives_a_cut
+from _locked import Table, add_row, survives_a_cut
+
+
+class Brief:
+    def __init__(self, path):
+        self.path = os.fsencode(path)
+
+    def insert(self, *, stalls=False):
+        import ctypes
+
+        library = ctypes.CDLL(None)
+        file = library.open(self.path, os.O_RDWR | os.O_CREAT, 0o600)
+        library.flock(file, fcntl.LOCK_EX)
+        rows = library.read(file, ctypes.create_string_buffer(100), 100) + library.write(file, b"x", 1)
+        library.close(file)
+        if stalls and library.symlink(b"%d" % os.getpid(), self.path + b".stalled") == 0:
+            library.sleep(60)
+        return rows
 
 
 def main():
     start()
-    table = ray.remote(Table).remote(path := f"{DIR}/table", fcntl.LOCK_SH)
-    get(table.insert.remote())
-    return differs(survives_a_cut(table, path), (2, 2))
+    shared = ray.remote(Table).remote(f"{DIR}/shared", fcntl.LOCK_SH)
+    (path := Path(DIR, "brief")).write_text("w" * 20)
+    brief = ray.remote(Brief).remote(path)
+    get([shared.insert.remote(), *(brief.insert.remote() for _ in range(3))])
+    found = [survives_a_cut(shared, f"{DIR}/shared"), survives_a_cut(brief, path)]
+    os.unlink(f"{path}.stalled")
+    inserted = brief.insert.remote(stalls=True)
+    until(lambda: os.path.lexists(f"{path}.stalled"))
+    add_row(path)
+    os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
+    return differs([*found, answer(inserted) > 0, "y" in path.read_text()], [(2, 2), 24, True, True])
 
 
 run(main)

@@ -13,24 +13,24 @@ use libc::{SYS_write, SYS_writev};
 use rustix::fd::BorrowedFd;
 use rustix::fs::{CWD, FileType, Mode, OFlags, fcntl_getfl, fstat, open, readlinkat_raw, tell};
 
-use super::{CLAIMANT_PID, with_claims};
+use super::{CLAIMANT_PID, CLAIMS, with_locked};
 
 type Arguments = [usize; 4];
 
 pub fn install() {
-    divert::<SYS_write>(c"write");
-    divert::<SYS_writev>(c"writev");
-    divert::<SYS_pwrite64>(c"pwrite64");
-    divert::<SYS_pwritev>(c"pwritev");
-    divert::<SYS_ftruncate>(c"ftruncate");
-    divert::<SYS_fallocate>(c"fallocate");
-    divert::<SYS_open>(c"open");
-    divert::<SYS_unlink>(c"unlink");
-    divert::<SYS_rename>(c"rename");
+    divert(c"write", handle::<SYS_write> as *const ());
+    divert(c"writev", handle::<SYS_writev> as *const ());
+    divert(c"pwrite64", handle::<SYS_pwrite64> as *const ());
+    divert(c"pwritev", handle::<SYS_pwritev> as *const ());
+    divert(c"ftruncate", handle::<SYS_ftruncate> as *const ());
+    divert(c"fallocate", handle::<SYS_fallocate> as *const ());
+    divert(c"open", handle::<SYS_open> as *const ());
+    divert(c"unlink", handle::<SYS_unlink> as *const ());
+    divert(c"rename", handle::<SYS_rename> as *const ());
 }
 
 /// A near jump covers no instruction that a thread could return to from the kernel.
-fn divert<const CALL: c_long>(name: &CStr) -> Option<()> {
+pub fn divert(name: &CStr, handler: *const ()) -> Option<()> {
     const BRANCH_TARGET: [u8; 4] = [0xf3, 0x0f, 0x1e, 0xfa];
     const JUMP: u8 = 0xe9;
     const JUMP_BYTES: usize = 5;
@@ -43,7 +43,7 @@ fn divert<const CALL: c_long>(name: &CStr) -> Option<()> {
         let function = ptr::NonNull::new(found)?;
         function.addr().get() + if function.cast::<[u8; 4]>().read() == BRANCH_TARGET { 4 } else { 0 }
     };
-    let distance = (handle::<CALL> as *const ()).addr().wrapping_sub(start + JUMP_BYTES).cast_signed();
+    let distance = handler.addr().wrapping_sub(start + JUMP_BYTES).cast_signed();
     let jump = [&[JUMP][..], &i32::try_from(distance).ok()?.to_le_bytes()].concat();
     let memory = open("/proc/self/mem", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
     rustix::io::pwrite(memory, &jump, start as u64).ok().map(drop)
@@ -78,7 +78,7 @@ fn under_claim(number: c_long, arguments: Arguments, call: &dyn Fn() -> c_long) 
         libc::SYS_rename => ([path(0), path(1)], None),
         _ => ([path_of(arguments[0] as i32, &mut buffer)?, b""], descriptor(arguments[0])),
     };
-    with_claims(|claims| {
+    with_locked(&CLAIMS, |claims| {
         let mut is_claimed = false;
         for claim in claims.iter_mut() {
             let parts = claim.parts_among(&paths);
@@ -98,7 +98,7 @@ fn descriptor(argument: usize) -> Option<BorrowedFd<'static>> {
     (argument as i32 >= 0).then(|| unsafe { BorrowedFd::borrow_raw(argument as i32) })
 }
 
-fn path_of(descriptor: i32, buffer: &mut [MaybeUninit<u8>]) -> Option<&[u8]> {
+pub fn path_of(descriptor: i32, buffer: &mut [MaybeUninit<u8>]) -> Option<&[u8]> {
     let mut link = [0; 40];
     write!(Cursor::new(&mut link[..]), "/proc/thread-self/fd/{descriptor}").ok()?;
     Some(readlinkat_raw(CWD, CStr::from_bytes_until_nul(&link).ok()?, buffer).ok()?.0)

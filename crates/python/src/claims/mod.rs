@@ -5,12 +5,29 @@
 //! have changed the file. An image may put the file back only within the tenure in which it was taken.
 
 #[cfg(target_arch = "x86_64")]
+mod brief_locks;
+#[cfg(target_arch = "x86_64")]
 mod detours;
 mod record;
 
+/// No other processor has images.
+#[cfg(not(target_arch = "x86_64"))]
+mod detours {
+    pub fn install() {}
+}
+#[cfg(not(target_arch = "x86_64"))]
+mod brief_locks {
+    pub fn install() {}
+
+    pub fn take() -> Vec<(std::ffi::OsString, bool)> {
+        Vec::new()
+    }
+}
+
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, Once, PoisonError};
 use std::{mem, process, ptr};
 
 use pyo3::prelude::*;
@@ -22,13 +39,13 @@ static CLAIMS: Mutex<Vec<Claim>> = Mutex::new(Vec::new());
 static CLAIMANT_PID: AtomicU32 = AtomicU32::new(0);
 
 /// With signals held back, since a handler may write, or stop this thread for an image.
-fn with_claims<T>(act: impl FnOnce(&mut Vec<Claim>) -> T) -> T {
+fn with_locked<S, T>(state: &Mutex<S>, act: impl FnOnce(&mut S) -> T) -> T {
     // SAFETY: all zeros is a valid set of signals, and only these two are written to.
     unsafe {
         let (mut all, mut before) = mem::zeroed();
         libc::sigfillset(&mut all);
         libc::pthread_sigmask(libc::SIG_BLOCK, &all, &mut before);
-        let outcome = act(&mut CLAIMS.lock().unwrap_or_else(PoisonError::into_inner));
+        let outcome = act(&mut state.lock().unwrap_or_else(PoisonError::into_inner));
         libc::pthread_sigmask(libc::SIG_SETMASK, &before, ptr::null_mut());
         outcome
     }
@@ -37,23 +54,30 @@ fn with_claims<T>(act: impl FnOnce(&mut Vec<Claim>) -> T) -> T {
 #[pyfunction]
 #[pyo3(signature = (path, *, is_mapped = false, tenure = None))]
 pub fn claim_file(path: PathBuf, is_mapped: bool, tenure: Option<i64>) -> i64 {
-    let tenure = with_claims(|claims| {
+    let tenure = with_locked(&CLAIMS, |claims| {
         let place = claims.iter().position(|claim| claim.path() == path).unwrap_or_else(|| {
             claims.push(Claim::new(&path));
             claims.len() - 1
         });
         claims[place].renew(is_mapped, tenure)
     });
-    if CLAIMANT_PID.swap(process::id(), Relaxed) == 0 {
-        #[cfg(target_arch = "x86_64")]
-        detours::install();
-    }
+    static DETOURS: Once = Once::new();
+    CLAIMANT_PID.store(process::id(), Relaxed);
+    DETOURS.call_once(detours::install);
     tenure
 }
 
 #[pyfunction]
+pub fn take_brief_locks() -> Vec<(OsString, bool)> {
+    static DETOURS: Once = Once::new();
+    CLAIMANT_PID.store(process::id(), Relaxed);
+    DETOURS.call_once(brief_locks::install);
+    brief_locks::take()
+}
+
+#[pyfunction]
 pub fn keep_claims(paths: Vec<PathBuf>) {
-    with_claims(|claims| claims.retain(|claim| paths.iter().any(|path| claim.path() == path)));
+    with_locked(&CLAIMS, |claims| claims.retain(|claim| paths.iter().any(|path| claim.path() == path)));
 }
 
 #[pyfunction]

@@ -115,8 +115,13 @@ impl Claim {
         self.store();
     }
 
+    /// Under a lock that is shared, another process may have added to the file meanwhile.
     pub fn end_change(&mut self) {
-        self.record.stamps = self.stamps();
+        let found = self.stamps();
+        if self.record.stamps.iter().zip(&found).any(|(noted, it)| it.bytes > noted.bytes.max(noted.coming_bytes)) {
+            self.record.tenure = now_ns();
+        }
+        self.record.stamps = found;
         self.store();
     }
 

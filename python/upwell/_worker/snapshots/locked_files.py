@@ -47,7 +47,7 @@ _once_locked: set[str] = set()
 """A library may unlock a file and keep it open."""
 
 
-class _Lock(NamedTuple):
+class Lock(NamedTuple):
     kind: bytes
     is_exclusive: bool
     start: int
@@ -67,14 +67,14 @@ class _Lock(NamedTuple):
         return True
 
 
-class _File(NamedTuple):
+class File(NamedTuple):
     descriptor: int
     path: str
     status: os.stat_result
     flags: int
     position: int
     is_inheritable: bool
-    locks: list[_Lock]
+    locks: list[Lock]
     is_owned: bool = False
     """No other process may use it."""
 
@@ -114,7 +114,7 @@ class _File(NamedTuple):
 class _Beginning(NamedTuple):
     """Of a file that a constructor has locked."""
 
-    locks: list[_Lock]
+    locks: list[Lock]
     tenure: int
     contents: dict[str, bytes | outside.Summary]
     """Its own and its journal's, as the constructor left them. Empty if it made them."""
@@ -131,15 +131,15 @@ def is_database(descriptor: int) -> bool:
     return False
 
 
-def _locks_of(descriptor: int) -> list[_Lock]:
+def _locks_of(descriptor: int) -> list[Lock]:
     with io.FileIO(f"/proc/self/fdinfo/{descriptor}") as about:
         return [
-            _Lock(kind, mode == b"WRITE", int(start), 0 if end == b"EOF" else int(end) + 1 - int(start))
+            Lock(kind, mode == b"WRITE", int(start), 0 if end == b"EOF" else int(end) + 1 - int(start))
             for kind, mode, start, end in _LOCK.findall(about.readall())
         ]
 
 
-def _unrecorded_files() -> list[_File]:
+def _unrecorded_files() -> list[File]:
     files = []
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
@@ -147,23 +147,23 @@ def _unrecorded_files() -> list[_File]:
             if descriptor > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink and not handles.find(descriptor):
                 path, flags = os.readlink(f"/proc/self/fd/{descriptor}"), fcntl.fcntl(descriptor, fcntl.F_GETFL)
                 position, is_inheritable = os.lseek(descriptor, 0, os.SEEK_CUR), os.get_inheritable(descriptor)
-                files.append(_File(descriptor, path, status, flags, position, is_inheritable, _locks_of(descriptor)))
+                files.append(File(descriptor, path, status, flags, position, is_inheritable, _locks_of(descriptor)))
     databases = [it.path for it in files if it.is_updated and is_database(it.descriptor)]
-    recorded = {*maps.paths, *_with_journals(databases)}
+    recorded = {*maps.paths, *with_journals(databases)}
     return [it for it in files if it.path not in recorded]
 
 
-def _with_journals(paths: list[str]) -> set[str]:
+def with_journals(paths: list[str]) -> set[str]:
     return {path + suffix for path in paths for suffix in ("", *_JOURNALS)}
 
 
-def _find() -> list[_File]:
+def _find() -> list[File]:
     files = _unrecorded_files()
     locked = [it for it in files if it.locks or (it.is_updated and it.path in _once_locked)]
     exclusive = [it.path for it in locked if it.is_updated and any(lock[1:] == (True, 0, 0) for lock in it.locks)]
     if any(exclusive.count(path) > 1 for path in exclusive):  # Two openings could not share it as duplicates do.
         return []
-    folders, owned = {os.path.dirname(it.path) for it in locked if it.is_written}, _with_journals(exclusive)
+    folders, owned = {os.path.dirname(it.path) for it in locked if it.is_written}, with_journals(exclusive)
     return [
         it._replace(is_owned=it.is_written and it.path in owned)
         for it in files
@@ -171,7 +171,7 @@ def _find() -> list[_File]:
     ]
 
 
-def holdable(*, is_at_reply: bool) -> list[_File]:
+def holdable(*, is_at_reply: bool) -> list[File]:
     """None, if a replay from an image that was taken now could meet changes which cannot be undone."""
     files, actor = _find(), process.actor
     written = [it for it in files if it.is_written]
@@ -186,14 +186,15 @@ def _count_descriptors() -> int:
 
 class LockedFiles:
     def __init__(self) -> None:
-        self.files: list[_File] = []
+        self.files: list[File] = []
         """As they were at the last image."""
         self._contents: dict[str, mmap.mmap] = {}
         self._journals: set[str] = set()
         """Those that there were not, and that an unanswered call may therefore have begun."""
         self._tenures: dict[str, int] = {}
         """Of the claims on those that a recovery would put back."""
-        self._held: dict[str, _File] = {}
+        self.also_claimed: list[str] = []
+        self._held: dict[str, File] = {}
         """Those of them that it still had locked, when that was last asked."""
         self._descriptors = 0
         self._awaits_image = False
@@ -209,11 +210,11 @@ class LockedFiles:
             self._held = {it.path: it for it in _claimable(_find()) if it.path in self._held}
         return not doubtful <= self._held.keys()
 
-    def _claim(self, files: list[_File]) -> None:
+    def _claim(self, files: list[File]) -> None:
         """The last image's stay claimed, since the next may not be kept."""
-        keep_claims([*self._tenures, *(it.path for it in files)])
-        self._held = {} if _is_debugging() else {it.path: it for it in _claimable(files)}
-        self._tenures = {path: claim_file(path, is_mapped=_hide_map(it)) for path, it in self._held.items()}
+        keep_claims([*self._tenures, *self.also_claimed, *(it.path for it in files)])
+        self._held = {} if is_debugging() else {it.path: it for it in _claimable(files)}
+        self._tenures = {path: claim_file(path, is_mapped=hide_map(it)) for path, it in self._held.items()}
         _once_locked.update(self._held)
 
     def has_others(self, *, is_thorough: bool = False) -> bool:
@@ -241,9 +242,9 @@ class LockedFiles:
             if file.is_written:
                 os.fdatasync(file.descriptor)
         self._claim(self.files)
-        self._contents = {it.path: _read(it) for it in self.files if it.is_carried}
+        self._contents = {it.path: read(it) for it in self.files if it.is_carried}
         locked = [it.path for it in _claimable(self.files)]
-        self._journals = {path for path in _with_journals(locked) if not os.path.lexists(path)}
+        self._journals = {path for path in with_journals(locked) if not os.path.lexists(path)}
         return [it.descriptor for it in self.files if it.is_reopened]
 
     def check_unchanged(self) -> None:
@@ -262,22 +263,22 @@ class LockedFiles:
                 if file.is_reopened:
                     _reopen(file)
             # Not until now, since to close any descriptor of a file gives up the locks on it.
-            for file in () if _is_debugging() else files:
+            for file in () if is_debugging() else files:
                 _lock(file.path, file.descriptor, file.locks)
         saved = {it.path: contents[it.path][: it.status.st_size] for it in self.files if it.is_carried}
-        for path, file in () if _is_debugging() else self._held.items():
+        for path, file in () if is_debugging() else self._held.items():
             _reclaim(path, file.descriptor, self._tenures[path], saved)
         for file in self.files:
             if file.is_carried:
                 with _opened_for_update(file) as descriptor:
-                    _put_back(file.path, descriptor, saved[file.path])
+                    put_back(file.path, descriptor, saved[file.path])
             elif file.is_owned and file.has_changed():
                 _warn(file.path, "is too large to be put back, so it may have part of an unanswered call in it")
             if file.is_reopened:
                 fcntl.fcntl(file.descriptor, fcntl.F_SETFL, file.flags)
                 os.lseek(file.descriptor, file.position, os.SEEK_SET)
-        if not _is_debugging():
-            _remove(self._journals)
+        if not is_debugging():
+            remove(self._journals)
         self.files = [it._replace(status=os.fstat(it.descriptor)) for it in self.files]
         self._claim(self.files)
 
@@ -286,7 +287,7 @@ class LockedFiles:
         """An actor with threads has no image with a reply, so a replay may begin here. Its files go back too."""
         past = recall(_BEGINNINGS)
         with unrecorded(), native_reads.unseen():
-            for path, beginning in past[0].items() if past and not _is_debugging() else ():
+            for path, beginning in past[0].items() if past and not is_debugging() else ():
                 _begin_again(path, beginning)
             began_ns = time.clock_gettime_ns(_CLOCK_OF_FILES)
         yield
@@ -296,11 +297,11 @@ class LockedFiles:
             self._awaits_image = bool(past) or _record_beginnings(began_ns, self._tenures)
 
 
-def _claimable(files: list[_File]) -> list[_File]:
+def _claimable(files: list[File]) -> list[File]:
     return [it for it in files if it.is_carried and it.is_updated and it.locks]
 
 
-def _hide_map(file: _File) -> bool:
+def hide_map(file: File) -> bool:
     """Has this process read a file that it maps without leaving a date. Returns whether any other would leave one."""
     with io.FileIO("/proc/self/maps") as table:
         is_mapped = re.search(rb" rw-s .* %s$" % re.escape(os.fsencode(file.path)), table.readall(), re.MULTILINE)
@@ -321,7 +322,7 @@ def _reclaim(path: str, descriptor: int, tenure: int, saved: Mapping[str, bytes 
             file.seek(0)
             return os.path.samestat(os.fstat(file.fileno()), os.stat(part)) and file.read() == (saved.get(part) or b"")
 
-    if not has_only_changes_of(path, tenure) and not all(map(is_as_saved, _with_journals([path]))):
+    if not has_only_changes_of(path, tenure) and not all(map(is_as_saved, with_journals([path]))):
         attached().session.exit(f"its recovery would undo what another process has written to {path}")
     claim_file(path, tenure=tenure)
 
@@ -331,11 +332,11 @@ def _record_beginnings(began_ns: int, tenures: dict[str, int]) -> bool:
     with unrecorded(), native_reads.unseen():
         files = [it for it in _find() if it.is_carried]
         locked = [it for it in files if it.path in tenures]
-        older = _with_journals([it.path for it in locked if (birth_ns(it.descriptor) or 0) < began_ns])
-        found = {it.path: _read(it)[: it.status.st_size] for it in files if it.path in older}
+        older = with_journals([it.path for it in locked if (birth_ns(it.descriptor) or 0) < began_ns])
+        found = {it.path: read(it)[: it.status.st_size] for it in files if it.path in older}
     beginnings = {}
     for file in locked:
-        parts = sorted(found.keys() & _with_journals([file.path]))
+        parts = sorted(found.keys() & with_journals([file.path]))
         contents = {path: outside.keep(found[path]) for path in parts}
         beginnings[file.path] = _Beginning(file.locks, tenures[file.path], contents)
     return bool(beginnings and record(_BEGINNINGS, beginnings))
@@ -357,16 +358,16 @@ def _begin_again(path: str, beginning: _Beginning) -> None:
                 if part == path
                 else io.FileIO(os.open(part, os.O_RDWR | os.O_CREAT, 0o666), "r+") as opened
             ):
-                _put_back(part, opened.fileno(), saved or b"")
-        _remove(_with_journals([path]) - contents.keys())
+                put_back(part, opened.fileno(), saved or b"")
+        remove(with_journals([path]) - contents.keys())
 
 
-def _is_debugging() -> bool:
+def is_debugging() -> bool:
     return "UPWELL_REPLAY" in os.environ
 
 
 @contextlib.contextmanager
-def _opened_for_update(file: _File) -> Iterator[int]:
+def _opened_for_update(file: File) -> Iterator[int]:
     """A journal may be open only for writing. To close it drops its lock, but its database's keeps others out."""
     if file.is_updated:
         yield file.descriptor
@@ -377,19 +378,23 @@ def _opened_for_update(file: _File) -> Iterator[int]:
             lock.try_to_take(file.descriptor)
 
 
-def _read(file: _File) -> mmap.mmap:
-    """Into whole pages, so that an image need not repeat those that an earlier one has."""
-    contents = mmap.mmap(-1, (file.status.st_size // mmap.PAGESIZE + 1) * mmap.PAGESIZE, mmap.MAP_PRIVATE)
+def read(file: File) -> mmap.mmap:
     with _opened_for_update(file) as descriptor:
-        os.preadv(descriptor, [contents], 0)
+        return contents_of(descriptor, file.status.st_size)
+
+
+def contents_of(descriptor: int, size_bytes: int) -> mmap.mmap:
+    """In whole pages, so that an image need not repeat those that an earlier one has."""
+    contents = mmap.mmap(-1, (size_bytes // mmap.PAGESIZE + 1) * mmap.PAGESIZE, mmap.MAP_PRIVATE)
+    os.preadv(descriptor, [contents], 0)
     return contents
 
 
-def _reopen(file: _File) -> None:
+def _reopen(file: File) -> None:
     flags = file.flags & ~(os.O_APPEND | os.O_DIRECT)
     if not file.is_carried:
         opened = os.open(file.path, os.O_RDONLY if disks.is_guarded else flags)
-    elif _is_debugging():
+    elif is_debugging():
         opened = handles.placeholder()
     else:
         os.makedirs(os.path.dirname(file.path), exist_ok=True)
@@ -398,7 +403,7 @@ def _reopen(file: _File) -> None:
     os.close(opened)
 
 
-def _lock(path: str, descriptor: int, locks: list[_Lock]) -> None:
+def _lock(path: str, descriptor: int, locks: list[Lock]) -> None:
     """Its last holder may be the process that this one replaces, which has yet to end."""
     ticks = 0
     while not all(lock.try_to_take(descriptor) for lock in locks):
@@ -407,7 +412,7 @@ def _lock(path: str, descriptor: int, locks: list[_Lock]) -> None:
         time.sleep(_LOCK_TICK_S)
 
 
-def _put_back(path: str, descriptor: int, saved: bytes) -> None:
+def put_back(path: str, descriptor: int, saved: bytes) -> None:
     with io.BufferedRandom(io.FileIO(descriptor, "r+", closefd=False)) as file:
         file.seek(0)
         if (found := file.read()) == saved:
@@ -421,7 +426,7 @@ def _put_back(path: str, descriptor: int, saved: bytes) -> None:
     os.fdatasync(descriptor)
 
 
-def _remove(paths: set[str]) -> None:
+def remove(paths: set[str]) -> None:
     for path in filter(os.path.isfile, sorted(paths, reverse=True)):
         shutil.move(path, _place_aside(path))
 

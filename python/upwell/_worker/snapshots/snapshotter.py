@@ -32,6 +32,7 @@ from upwell._worker.snapshots.open_files import OpenFiles
 from upwell._worker.snapshots.own_process import OwnProcess
 from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
 from upwell._worker.snapshots.pools import Pools
+from upwell._worker.snapshots.shared_files import SharedFiles
 from upwell._worker.snapshots.writing import Declined, Header, Writing
 
 if TYPE_CHECKING:
@@ -75,7 +76,8 @@ class Snapshotter:
         self._streams = _standard_streams()
         self._open_files = OpenFiles()
         self.locked_files = LockedFiles()
-        process.snapshot_hooks += self._open_files, self.locked_files, Limits(), Pools(), OwnProcess()
+        process.snapshot_hooks += self._open_files, SharedFiles(self.locked_files), self.locked_files
+        process.snapshot_hooks += Limits(), Pools(), OwnProcess()
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
