@@ -33,9 +33,12 @@ chaos run now also spoil two words, so that they still need the other copies.
 what they can make out in their damaged frames. Where another's version differs, a node tries those bytes, until its frame's checksum agrees (`disk/splice.rs`).
 The tests are `cluster/bad_stretches_in_one_record.py` and `an_entry_or_a_snapshot_that_is_damaged…` in the store. There is a new message, and no cost without damage.
 
-**Still open.** That takes one disk whose frame is damaged only within records, and in the same frame in no shard that others have whole. Otherwise the shard waits, and says why
-(`cluster/bad_headers_and_stretches.py`). Once every disk has lost the frame's checksum too, nothing can confirm a repair, and a vote of two against one might give a wrong record.
-A checksum of each entry, the same on every copy, would do. It would change the log's format, and was not tried.
+**The frame's checksum too, on every disk.** Nothing could then confirm a repair. And damage to one entry's length hid the rest of its frame. Each entry and chunk now has a checksum of its own,
+and says where it is, so that it is found amid damage. A sound one is used, whatever has struck its frame. An entry's checksum is the same on every disk, so any one of them confirms a splice.
+The tests are `cluster/bad_headers_and_stretches.py` and `an_entry_needs_no_sound_frame…` in the store. It costs 13 bytes for each entry, and one more pass over it when it is written (not measured).
+The log's format has changed, and an older folder is refused and left as it is.
+
+So one sound copy of each entry is enough. One that is damaged on every disk is put together if some disk has its position and length, and some disk its checksum. Otherwise the shard waits for a backup, and says why.
 
 **The very end of a log** cannot be told from a torn write. An empty frame confirms all before it, 100 ms after the last sync. Damage from some record to the end,
 that frame included, leaves just the bytes that a power cut could have left in the middle of writing the record. So a node must take the shorter log, or never come

@@ -105,8 +105,8 @@ pub enum Mending {
     Want { gap: Position, tip: Position, snapshots: Vec<(Position, u64)> },
     /// Each entry comes with its predecessor.
     Have { entries: Vec<(Position, Entry)>, chunks: Vec<Chunk> },
-    /// What the sender has in damaged frames. Most of it may be sound.
-    Doubtful(Vec<Stretch>),
+    /// One of the sender's damaged pieces. Most of it may be sound.
+    Doubtful(Stretch),
 }
 
 /// Some bytes of an entry's records, or of a snapshot.
@@ -116,6 +116,8 @@ pub struct Stretch {
     pub is_snapshot: bool,
     pub offset: u64,
     pub bytes: Bytes,
+    /// What a disk says that the whole entry or chunk adds up to, if it does not.
+    pub checksum: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
-# Bug S2: open.
+# Bug S2: fixed.
 """As in bad_stretches_in_one_record.py, but the checksum of the record's frame goes bad too, on all three disks. Every
-result still has two good copies, yet their shard waits for a backup. They should all be read."""
+result still has two good copies, yet their shard waits for a backup. Right: they are all read."""
 
 from _tools import *
 

@@ -44,7 +44,7 @@ use upwell_protocol::{
     replication::{Body, Mending, Message, Position, SaveCondition},
 };
 
-use self::disk::{DamagedFrame, Found, Piece, Recovered, Wal, stretch_of_chunk, stretch_of_entry};
+use self::disk::{DamagedPiece, Found, Piece, Recovered, Wal, stretch_of_chunk, stretch_of_entry};
 pub use self::disk::{Piece as LogPiece, format_of, has_damage};
 use self::{copy::ShardCopy, limits::STRANGERS_ASKED, timer::Timer};
 pub use self::{event::Event, limits::Limits, log::Contents};
@@ -64,7 +64,7 @@ pub struct Copies {
     /// The files that were found may have held any copy.
     is_unreadable: bool,
     /// Kept while any copy is damaged.
-    damaged_frames: Vec<DamagedFrame>,
+    damaged_pieces: Vec<DamagedPiece>,
     /// One for each shard that has no primary and is waiting to hear what this node has.
     offers: Vec<ShardChange>,
     offer_timer: Timer,
@@ -79,7 +79,7 @@ impl Copies {
     }
 
     pub fn with_limits(me: Peer, files: Files, blobs_on_disk: &[BlobId], now: Time, limits: Limits) -> Self {
-        let (wal, Recovered { copies: found, is_unreadable, damaged_frames }) = Wal::open(files, limits);
+        let (wal, Recovered { copies: found, is_unreadable, damaged_pieces }) = Wal::open(files, limits);
         let mut copies = BTreeMap::new();
         for &blob in blobs_on_disk {
             copies.entry(blob.owner()).or_insert_with(|| ShardCopy::empty(blob.owner(), limits)).found_blob(blob);
@@ -95,7 +95,7 @@ impl Copies {
             copies,
             wal,
             is_unreadable,
-            damaged_frames,
+            damaged_pieces,
             offers: Vec::new(),
             offer_timer: Timer::default(),
             askings: 0,
@@ -177,22 +177,23 @@ impl Copies {
     fn handle_mending(&mut self, now: Time, from: Peer, shard: ShardId, mending: Mending) {
         let versions = match &mending {
             Mending::Want { .. } => {
-                let of_frames = self.damaged_frames.iter().map(|frame| frame.stretches_of(shard).cloned().collect());
-                let doubtful = of_frames.filter(|stretches: &Vec<_>| !stretches.is_empty()).map(Mending::Doubtful);
+                let damaged = self.damaged_pieces.iter().filter(|piece| piece.shard == shard);
+                let doubtful = damaged.map(|piece| Mending::Doubtful(piece.stretch.clone()));
                 self.outbox.extend(doubtful.map(|answer| send_mending(from, shard, answer)));
                 Vec::new()
             }
             Mending::Have { entries, chunks } => {
                 entries.iter().map(|(_, it)| stretch_of_entry(it)).chain(chunks.iter().map(stretch_of_chunk)).collect()
             }
-            Mending::Doubtful(stretches) => stretches.clone(),
+            Mending::Doubtful(stretch) => vec![stretch.clone()],
         };
-        let mut mendings = vec![(shard, mending)];
-        self.damaged_frames.retain_mut(|frame| {
-            let repaired = frame.compare(from.node, shard, &versions);
-            repaired.map(|pieces| mendings.extend(pieces.into_iter().filter_map(as_mending))).is_none()
+        let mut mendings = vec![mending];
+        self.damaged_pieces.retain_mut(|piece| {
+            let repaired = (piece.shard == shard).then(|| piece.compare(from.node, &versions)).flatten();
+            let parts = repaired.and_then(Piece::into_parts);
+            parts.map(|(_, entries, chunks)| mendings.push(Mending::Have { entries, chunks })).is_none()
         });
-        for (shard, mending) in mendings {
+        for mending in mendings {
             let answer = self.copies.get_mut(&shard).and_then(|copy| copy.handle_mending(mending));
             self.outbox.extend(answer.map(|answer| send_mending(from, shard, answer)));
         }
@@ -454,7 +455,7 @@ impl Copies {
         let is_awaited = self.offers.iter().any(|offer| matches!(offer, ShardChange::Offer { reach: None, .. }));
         let is_damaged = self.copies.values().any(|copy| copy.remains().is_some());
         self.wal.spare_found_files(is_awaited || is_damaged);
-        self.damaged_frames.retain(|_| is_damaged);
+        self.damaged_pieces.retain(|_| is_damaged);
         self.wal.remove_before(self.copies.values().filter_map(|copy| copy.scribe.needs_from()).min(), events);
     }
 }
@@ -467,15 +468,6 @@ pub fn read_logs(files: Files) -> BTreeMap<ShardId, Contents> {
     };
     let found = Wal::open(files, Limits::default()).1.copies;
     found.into_iter().filter_map(|(shard, found)| Some((shard, contents(found)?))).collect()
-}
-
-fn as_mending(piece: Piece) -> Option<(ShardId, Mending)> {
-    let (shard, entries, chunks) = match piece {
-        Piece::Entry { shard, after, entry } => (shard, vec![(after, entry)], Vec::new()),
-        Piece::Chunk { shard, chunk, .. } => (shard, Vec::new(), vec![chunk]),
-        Piece::Anchor { .. } | Piece::Tips(_) | Piece::Sums(_) => return None,
-    };
-    Some((shard, Mending::Have { entries, chunks }))
 }
 
 fn send_mending(to: Peer, shard: ShardId, mending: Mending) -> Event {

@@ -20,7 +20,7 @@ use upwell_protocol::replication::{Chunk, Entry, Position};
 use upwell_protocol::{Files, ShardId};
 
 pub use self::recovery::{Found, Recovered, has_damage};
-pub use self::splice::{DamagedFrame, stretch_of_chunk, stretch_of_entry};
+pub use self::splice::{DamagedPiece, stretch_of_chunk, stretch_of_entry};
 pub use self::{scribe::Scribe, wal::Wal};
 
 /// A place in the write-ahead log. Addresses only rise, so they serve as the tickets of syncs.
@@ -45,7 +45,7 @@ impl Address {
 }
 
 /// A rewrite is named by the address at which it began.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Piece {
     Entry {
         shard: ShardId,
@@ -65,6 +65,24 @@ pub enum Piece {
     Tips(Vec<(ShardId, Position)>),
     /// Ends every frame: see `repair.rs`.
     Sums(repair::Sums),
+    /// Comes before each entry and chunk, and has its own offset, by which it is found amid damage: see `splice.rs`.
+    Checksum {
+        offset: [u8; 4],
+        checksum: [u8; 8],
+    },
+}
+
+/// A shard, some of its entries, each with its predecessor, and some chunks of its snapshots.
+type Parts = (ShardId, Vec<(Position, Entry)>, Vec<Chunk>);
+
+impl Piece {
+    pub(super) fn into_parts(self) -> Option<Parts> {
+        match self {
+            Piece::Entry { shard, after, entry } => Some((shard, vec![(after, entry)], Vec::new())),
+            Piece::Chunk { shard, chunk, .. } => Some((shard, Vec::new(), vec![chunk])),
+            Piece::Anchor { .. } | Piece::Tips(_) | Piece::Sums(_) | Piece::Checksum { .. } => None,
+        }
+    }
 }
 
 /// The version of the format in which this file was begun, if it is a segment that begins with a sound frame.

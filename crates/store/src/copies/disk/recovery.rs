@@ -11,7 +11,7 @@ use upwell_protocol::replication::{Chunk, Entry, Position};
 use upwell_protocol::{Files, ShardId, codec};
 
 use super::frame::{self, Frame, HEADER_BYTES};
-use super::{Address, DamagedFrame, Piece};
+use super::{Address, DamagedPiece, Piece, splice};
 use crate::copies::log::{Log, Snapshot};
 use crate::copies::remains::Remains;
 
@@ -20,7 +20,7 @@ pub struct Recovered {
     pub copies: BTreeMap<ShardId, Found>,
     /// There are files, but they do not even say which copies they held.
     pub is_unreadable: bool,
-    pub damaged_frames: Vec<DamagedFrame>,
+    pub damaged_pieces: Vec<DamagedPiece>,
 }
 
 pub enum Found {
@@ -41,8 +41,9 @@ pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<S
         let segment = segments.get(&hole.segment)?;
         Some(segment.slice(hole.offset as usize..next.map_or(segment.len(), |(at, _)| at.offset as usize)))
     };
-    let damaged_frames = damage.iter().filter_map(|&hole| Some(DamagedFrame::all_in(bytes_of(hole)?, hole)));
-    let damaged_frames = damaged_frames.flatten().collect();
+    let (salvage, damaged_pieces): (Vec<_>, Vec<_>) =
+        damage.iter().filter_map(|&hole| Some(splice::take_apart(&bytes_of(hole)?, hole))).unzip();
+    let damaged_pieces = damaged_pieces.into_iter().flatten().collect();
     let mut last_damage = damage.last().copied();
     let (mut shards, mut tips) = (BTreeMap::new(), None);
     for (at, frame) in frames {
@@ -69,7 +70,12 @@ pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<S
             copies.insert(shard, Found::Damaged(pieces.into_remains(tip)));
         }
     }
-    (Recovered { copies, is_unreadable, damaged_frames }, tips)
+    for (shard, entries, chunks) in salvage.into_iter().flatten().filter_map(Piece::into_parts) {
+        if let Some(Found::Damaged(remains)) = copies.get_mut(&shard) {
+            remains.add(entries, chunks);
+        }
+    }
+    (Recovered { copies, is_unreadable, damaged_pieces }, tips)
 }
 
 /// Whether these consecutive files of a log lack anything that they say was synced.
@@ -132,7 +138,7 @@ fn sort(
             Piece::Chunk { shard, rewrite, chunk } => shards.entry(shard).or_default().chunks.push((rewrite, chunk)),
             Piece::Anchor { shard, rewrite } => shards.entry(shard).or_default().anchor(rewrite),
             Piece::Tips(latest) => *tips = Some(latest),
-            Piece::Sums(_) => {}
+            Piece::Sums(_) | Piece::Checksum { .. } => {}
         }
     }
     Some(())

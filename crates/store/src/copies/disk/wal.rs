@@ -7,7 +7,7 @@ use upwell_protocol::replication::Position;
 use upwell_protocol::{DiskOp, DiskSpace, Durability, Duration, Files, Need, ShardId, Time, codec, earliest};
 
 use super::frame::{self, HEADER_BYTES, Header};
-use super::{Address, Piece, Recovered, recovery, repair, segment_name, segments};
+use super::{Address, Piece, Recovered, recovery, repair, segment_name, segments, splice};
 use crate::copies::limits::{BACKGROUND_SYNC_DELAY, SEAL_DELAY};
 use crate::copies::{Event, Limits};
 
@@ -97,6 +97,10 @@ impl Wal {
     pub(super) fn stage(&mut self, piece: &Piece) {
         if self.open.len() > HEADER_BYTES + self.limits.window_bytes {
             self.close_frame(false);
+        }
+        let at = Address { offset: self.end.offset + self.open.len() as u32, ..self.end };
+        if let Some(checksum) = splice::checksum_for(piece, at) {
+            codec::encode_into(&checksum, &mut self.open);
         }
         codec::encode_into(piece, &mut self.open);
     }

@@ -419,6 +419,33 @@ fn an_entry_or_a_snapshot_that_is_damaged_in_other_bytes_on_every_disk_is_put_to
 }
 
 #[test]
+fn an_entry_needs_no_sound_frame_on_any_disk_nor_sound_neighbours() {
+    for seed in 0..100 {
+        let mut world = World::new(seed, 3, 2, 3, Durability::Disk);
+        write_and_settle(&mut world, 20 + seed as usize);
+        let before = saved(&world);
+        (0..3).for_each(|at| world.lose_power(at));
+        let batches = read_logs(world.machines[0].disk.image()).remove(&SHARD).unwrap().batches;
+        for (at, machine) in world.machines.iter_mut().enumerate() {
+            let last = machine.disk.files.keys().max().cloned();
+            for (name, file) in &mut machine.disk.files {
+                let starts = |bytes: &[u8]| Vec::from_iter((0..file.len()).filter(|it| file[*it..].starts_with(bytes)));
+                let mut frames = starts(b"UPWL");
+                frames.pop_if(|_| Some(name) == last.as_ref());
+                // Each is left on one disk. On the others it loses its position, its length and its checksum.
+                let struck = batches.iter().enumerate().filter(|(index, it)| index % 3 != at && it.len() >= 24);
+                let struck = Vec::from_iter(struck.flat_map(|(_, batch)| starts(batch)));
+                frames.into_iter().for_each(|start| file[start..][..30].fill(0xff));
+                struck.into_iter().for_each(|start| file[start - 20..][..24].fill(0xff));
+            }
+        }
+        (0..3).for_each(|at| world.restart(at));
+        world.settle();
+        assert_eq!(saved(&world), before);
+    }
+}
+
+#[test]
 fn damage_that_is_found_in_time_is_written_over_from_memory() {
     let mut findings = 0;
     for seed in 0..50 {
