@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, net::SocketAddr, thread};
 
 use upwell_client::Viewing;
 use upwell_link::tls::Tls;
-use upwell_protocol::{Command, Duty, NodeId, Outage, View};
+use upwell_protocol::{Awaited, Command, Duty, NodeId, Outage, View};
 
 use crate::args::{Forget, Subject};
 use crate::error::Error;
@@ -42,15 +42,25 @@ impl Console {
     }
 
     /// A view in which the node is dead, unless it answers. The voters may be waiting for it, and can then make none
-    /// until they are told not to.
-    fn view_without(&mut self, node: NodeId) -> Result<View, Error> {
+    /// until they are told not to. Any others of which they have been told meanwhile are added to `nodes`.
+    fn view_without(&mut self, node: NodeId, nodes: &mut BTreeSet<NodeId>) -> Result<Result<View, Awaited>, Error> {
         let began = Instant::now();
         loop {
             if let Ok(view) = self.view() {
                 let ask = |address| upwell_client::status(address, &self.tls, Viewing::Never, ANSWER_TIMEOUT);
-                let answers = |address| ask(address).is_ok_and(|report| report.status.node == node);
-                if view.living(node).is_none_or(|info| answers(info.peer.address)) {
-                    return Ok(view);
+                let is_settled = |node: &NodeId| {
+                    let answers = |address| ask(address).is_ok_and(|report| report.status.node == *node);
+                    view.living(*node).is_none_or(|info| answers(info.peer.address))
+                };
+                if nodes.iter().all(is_settled) {
+                    nodes.retain(|other| *other == node || view.living(*other).is_none());
+                    return Ok(Ok(view));
+                }
+            }
+            if let Some(ref awaited @ Awaited::Voters { ref gone, .. }) = self.awaited() {
+                nodes.extend(gone);
+                if gone.contains(&node) && began.elapsed() > AGREEMENT_TIMEOUT {
+                    return Ok(Err(awaited.clone()));
                 }
             }
             let tell = |endpoint| upwell_client::command(endpoint, &self.tls, Command::Forget(node), ANSWER_TIMEOUT);
@@ -61,6 +71,11 @@ impl Console {
             }
             thread::sleep(POLL_PERIOD);
         }
+    }
+
+    fn awaited(&self) -> Option<Awaited> {
+        let answers = upwell_client::survey(self.endpoints.iter().copied(), &self.tls, Viewing::Never, ANSWER_TIMEOUT);
+        answers.into_iter().find_map(|(_, answer)| answer.ok()?.status.awaited)
     }
 
     /// If this voter does not answer, the next round asks another.
@@ -133,12 +148,21 @@ pub fn declare_lost(Subject { node, target }: &Subject) -> Result<(), Error> {
 
 pub fn forget(Forget { node, target, .. }: &Forget) -> Result<(), Error> {
     let mut console = Console::open(target)?;
-    let view = match node {
-        Some(node) => console.view_without(*node)?,
+    let mut nodes = BTreeSet::from_iter(*node);
+    let view = match *node {
+        Some(node) => match console.view_without(node, &mut nodes)? {
+            Ok(view) => view,
+            Err(awaited) => {
+                say(format_args!(
+                    "The voters no longer wait for node {node}. {awaited} If you start them, forget node {node} again."
+                ));
+                return Ok(());
+            }
+        },
         None => console.view()?,
     };
     let dead = view.listed_members().filter(|member| !member.alive).map(|member| member.info.peer.node);
-    let nodes: Vec<_> = node.map_or_else(|| dead.collect(), |node| vec![node]);
+    nodes.extend(dead.filter(|_| node.is_none()));
     nodes.iter().try_for_each(|node| check_forgettable(&view, *node))?;
     let (mut left, mut progressed) = (nodes.clone(), Instant::now());
     for round in 0.. {

@@ -228,7 +228,7 @@ impl Coordinator {
             Life::Joining(joining) if is_alone && !joining.doubters().is_empty() => {
                 Some(Awaited::Contacts(joining.doubters().to_vec()))
             }
-            _ => self.office.recovery.as_ref()?.awaited.clone().map(Awaited::Voters),
+            _ => self.office.recovery.as_ref()?.awaited.clone(),
         }
     }
 

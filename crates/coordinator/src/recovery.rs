@@ -16,7 +16,7 @@ use upwell_protocol::coordination::{
     Ballot, Body, Council, CouncilId, Delta, Position, Proposal, Rank, RecoveryMessage, State,
 };
 use upwell_protocol::events::LogEvent;
-use upwell_protocol::{Duration, Incarnation, NodeId, NodeInfo, Peer, Time, Timeouts};
+use upwell_protocol::{Awaited, Duration, Incarnation, NodeId, NodeInfo, Peer, Time, Timeouts};
 
 use crate::{ledger::Ledger, outbox::Outbox, plan, random::Random};
 
@@ -94,7 +94,7 @@ pub(crate) struct Recovery {
     next_canvass: Time,
     quorum_since: Option<Time>,
     /// The voters for lack of which there is no quorum, if the rest could go on without them.
-    pub awaited: Option<Vec<NodeId>>,
+    pub awaited: Option<Awaited>,
     logged_absent: Vec<NodeId>,
     pause: Duration,
     paused_until: Time,
@@ -283,14 +283,15 @@ impl Recovery {
     fn note_wait(&mut self, now: Time, outbox: &mut Outbox) {
         let absent = self.holders.iter().filter(|it| !it.is_gone && it.answer(now, self.timeouts).is_none());
         let absent: Vec<_> = absent.map(|holder| holder.seat.node).collect();
+        let gone = Vec::from_iter(self.holders.iter().filter(|it| it.is_gone).map(|holder| holder.seat.node));
         let waited = now - self.standing.1;
         let is_stuck = self.quorum_since.is_none() && waited >= self.timeouts.failure;
-        if is_stuck && (1..self.council.majority()).contains(&absent.len()) {
+        if is_stuck && !absent.is_empty() && absent.len() + gone.len() < self.council.majority() {
             if waited >= NOTABLE_WAIT && absent != self.logged_absent {
                 self.logged_absent.clone_from(&absent);
                 outbox.log(LogEvent::AwaitsVoters(absent.clone()));
             }
-            self.awaited = Some(absent);
+            self.awaited = Some(Awaited::Voters { absent, gone });
         }
     }
 

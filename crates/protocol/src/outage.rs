@@ -106,7 +106,11 @@ impl fmt::Display for Outage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Awaited {
     /// Few enough to be done without, on an operator's word.
-    Voters(Vec<NodeId>),
+    Voters {
+        absent: Vec<NodeId>,
+        /// An operator has said so of these, and no view has been made since.
+        gone: Vec<NodeId>,
+    },
     /// Its disk says that it is alone, but these may know better.
     Contacts(Vec<SocketAddr>),
 }
@@ -114,7 +118,7 @@ pub enum Awaited {
 impl fmt::Display for Awaited {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Awaited::Voters(nodes) => write!(
+            Awaited::Voters { absent: nodes, .. } => write!(
                 f,
                 "The cluster waits for nodes {}, whose disks may be the latest. Start them, or if they will never \
                  return, run {}.",
