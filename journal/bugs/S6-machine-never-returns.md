@@ -44,6 +44,9 @@ answers without a saved record that C still has. With `memory` durability no cop
 C is only killed. For voters, read a view that the smallest majority has committed. A longer timeout changes nothing, as C may be later still.
 Going on would be right far more often than wrong. But waiting costs one command, and the other mistake cannot be undone, so we keep the data.
 
+That run has two old disks, which the guarantees allow for: they give up only when all copies are old. Two voters of three are not safe even from one. A and C evict B, and save
+a record. A returns with a disk from before that, B with its own, and C is late. Telling a copied folder by its inodes would miss a copy of the device, which is what a snapshot is.
+
 The model does not cover exactly half of the voters going on.
 
 **Found later: the IDs of a forgotten node were refused.** After `upwell forget`, `ObjectRef.from_hex` raised `ValueError` for every ID that
