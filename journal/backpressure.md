@@ -14,7 +14,7 @@ The client asks, rather than the node telling it, because a declared task need n
 A driver that submitted 10 ms tasks with 31 kB arguments to two cores reached 34,000 tasks in 3 s, and then went on at
 200 a second, with its node steady at 1.1 GB. On a cluster the log and its snapshot hold the arguments too, and
 `python -m benchmarks.endurance producer` found 3.1 GB. If nothing finishes at all, the backlog still grows by 4 MiB a second for
-each producer. Large arguments are not counted, since they spill to disk. Once a backlog is long, [smaller ones do too](bugs/U7-backlog-in-memory.md).
+each producer, [until memory is short](bugs/U7-backlog-in-memory.md). Large arguments are not counted, since they spill to disk. Once a backlog is long, smaller ones do too.
 
 ## Holding a caller to the pace of its work
 

@@ -26,4 +26,4 @@ the work of its neighbours, which promise 1 forbids. Such a node is left out of 
 
 **A wrong guess.** At first a checkpoint that goes with a reply waited for room, since it may be the only record of what the call read. The first
 test hung on it: an actor had grown to a third of the disk, and three copies would never fit. It was then skipped like any other, which
-[could kill the actor](bugs/L5-skipped-checkpoint.md). So it waits again, and the driver is told why.
+[could kill the actor](bugs/L5-skipped-checkpoint.md). So it waits again, and then the call raises.

@@ -13,7 +13,8 @@ what the call had read.
 out of any replay. The worker goes on with what the call did, which nothing can show until a later reply's checkpoint has been kept. The tests are
 `admitted/reply_waits_for_room_for_ever.py` and `refused_call_then_death.py`. An actor's spec has one more flag, which is a change of format.
 
-**Not taken.** Sending the actor back to its last checkpoint would lose what the call had taken from a device or a queue, with no death at all.
+**Other replies still waited for ever:** a constructor's, and those of an actor that saves only some. Its next reply would show what a replay lacks, so its worker cannot go on.
+After ten seconds such a call now raises too, and the actor goes back to before it, as [when its inputs do not fit](S25-inputs-fill-the-disk.md). A constructor fails, and the actor's
+calls raise `OutOfDiskError`. The test is `admitted/constructor_waits_for_room_for_ever.py`.
 
-**Still open.** A constructor's checkpoint still waits for room (`admitted/constructor_waits_for_room_for_ever.py`), as does that of an actor which saves only some replies.
-A constructor cannot be left out of a replay, and the other actor's next reply would show what a replay lacks. So only the actor's death could end the wait, and we keep the actor.
+**Not taken.** Sending an `every_call` actor back too would lose what the call had taken from a device or a queue, with no death at all.

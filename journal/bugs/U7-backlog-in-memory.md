@@ -12,5 +12,12 @@ re-run that finds another backlog still matches its history.
 
 **Cost.** There is a new reply. A put and a file for each such submission (not measured).
 
-**Still open.** The jobs themselves are still in memory, at up to about 1 kB each. If none finishes, each producer adds at most 4,096 a second
-(`durability/stuck_backlog_grows_without_end.py`). To stop or refuse a producer would break a program whose backlog waits for it, so the jobs would have to go to disk. That was not tried.
+**The jobs themselves** were still in memory, at 1 to 2 kB each, and each producer could add 4,096 a second for ever. A shard now takes one unfinished submission for each 4 KiB of
+its machine's memory. Beyond that, a caller that asks for room waits until the backlog is shorter or its own last submission has finished, so work that is not stuck goes on. The driver is told why.
+In `durability/stuck_backlog_grows_without_end.py`, which has a node believe in 200 MB, it had 392 MB before and has 167 now.
+
+**Cost.** A backlog that waits for what its producer has yet to submit must now fit that bound, which is two million jobs on a machine of 8 GB. Otherwise the program waits, and says so. Small
+jobs could have been some three times as many before the node was killed for lack of memory.
+
+**Not taken.** Jobs on disk would need the tables there, and the log, which every copy keeps in memory. A refusal bounds nothing: a task is not told of one, and its history has each.
+The old test asked that a backlog take no memory at all from 1 GiB on, and was replaced by one that asks for a bound, and for every result.

@@ -117,7 +117,8 @@ pub enum Op {
         fetches: bool,
     },
     /// Answered by an empty [`Reply::Ready`] once fewer than this many of the shard's submissions are unfinished, or
-    /// else after a while, since they may be waiting for this very caller. A step gives up its CPU meanwhile.
+    /// else after a while, since they may be waiting for this very caller. But if they fill the node's memory, not before
+    /// the caller's last one has finished. A step gives up its CPU meanwhile.
     AwaitRoom {
         below: u64,
     },

@@ -154,7 +154,12 @@ impl<C: Core> Life<C> {
             found: options.found.take(),
             contacts: options.contacts.clone(),
             seed: os::random()?,
-            limits: Limits { timeouts: options.timeouts, blocked_tasks: blocked_tasks(options), ..Limits::default() },
+            limits: Limits {
+                timeouts: options.timeouts,
+                blocked_tasks: blocked_tasks(options),
+                backlog: backlog(),
+                ..Limits::default()
+            },
             replays_go_first: threads::may_raise_priority(),
         };
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
@@ -515,4 +520,10 @@ fn writer(volumes: &mut Option<[VolumeWriter; 2]>, volume: Volume) -> &mut Volum
 fn blocked_tasks(options: &crate::Options) -> usize {
     let cores = (options.resources.cpu / upwell_protocol::UNIT).max(1) as usize;
     crowding::chosen_bound().unwrap_or(Limits::default().blocked_tasks * cores.div_ceil(32))
+}
+
+/// A job with small arguments takes up to half of this, and as much again while a snapshot is made.
+fn backlog() -> u64 {
+    const JOB_BYTES: u64 = 4 << 10;
+    os::memory::usage().map_or(u64::MAX, |(_, all_bytes)| all_bytes / JOB_BYTES)
 }

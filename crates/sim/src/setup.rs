@@ -95,6 +95,7 @@ impl Setup {
                 segment_bytes: 8 * unit_bytes,
                 open_jobs: unit_bytes / 128,
                 blocked_tasks: unit_bytes / 512,
+                backlog: setup.limits.backlog,
                 name_fan_out: unit_bytes.div_ceil(512),
             };
         }

@@ -1,6 +1,7 @@
-# Bug L5: open.
-"""The disks have no room for the first checkpoint of an `every_call` actor. Its calls wait for room for as long as that
-lasts, so a program that would drop its refs on an error never does. They should raise `OutOfDiskError`."""
+# Bug L5: fixed.
+"""The disks have no room for the first checkpoint of an `every_call` actor, nor for one that another actor needs with a
+reply. Their calls wait for room for as long as that lasts, so a program that would drop its refs on an error never does.
+Right: they raise `OutOfDiskError`, and the second actor goes on as if it had not been called."""
 
 from _tools import *
 
@@ -15,13 +16,25 @@ class Camera:
         return "read"
 
 
+@ray.remote(checkpoint="pickle")
+class Recorder:
+    def __init__(self):
+        self.frames = []
+
+    def read(self, size):
+        self.frames.append(os.urandom(size))
+        return [frame[:4] for frame in self.frames]
+
+
 def main():
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "none", DIR], check=True)
     start()
-    ref = Camera.remote(1_000 if CONTROL else 60_000_000).read.remote()
-    got = answer(ref) if ray.wait([ref], timeout=8)[0] else "no answer in 8 s"
+    recorder = Recorder.remote()
+    before = get(recorder.read.remote(4))
+    errors = list(map(answer, [Camera.remote(60_000_000).read.remote(), recorder.read.remote(60_000_000)]))
+    after = answer(recorder.read.remote(4))[:-1]
     subprocess.run(["umount", "--lazy", DIR], check=True)
-    return got != "read" and differs(got, "OutOfDiskError")
+    return differs((errors, after), (["OutOfDiskError"] * 2, before))
 
 
 run(main)

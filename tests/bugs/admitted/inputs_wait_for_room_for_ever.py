@@ -1,24 +1,46 @@
-# Bug S25: open.
-"""A call reads more than the disks have room to record. It waits for room for as long as that lasts, so a program that
-would drop its refs on an error never does. It should raise `OutOfDiskError`."""
+# Bug S25: fixed.
+"""Steps read more than the disks have room to record. They wait for room for as long as that lasts, so a program that
+would drop its refs on an error never does. Right: they raise `OutOfDiskError`, the actors go on as if they had not been
+called, and the room that they took is free again."""
 
 from _tools import *
 
 
-@ray.remote
+@ray.remote(num_cpus=0)
 class Camera:
+    def __init__(self):
+        self.readings = []
+
     def read(self, size):
-        self.frames = os.urandom(size)
-        return "read"
+        self.readings.append(os.urandom(size)[:4])
+        return self.readings
+
+
+@ray.remote(num_cpus=0)
+class AsyncCamera:
+    def __init__(self):
+        self.readings = []
+
+    async def read(self, size):
+        self.readings.append(os.urandom(size)[:4])
+        return self.readings
+
+
+@ray.remote
+def read(size):
+    return ray.get(ray.put(len(os.urandom(size))))  # Its inputs are saved ahead of the put.
 
 
 def main():
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "none", DIR], check=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=240m", "none", DIR], check=True)
     start()
-    ref = Camera.remote().read.remote(1_000 if CONTROL else 120_000_000)
-    got = answer(ref) if ray.wait([ref], timeout=8)[0] else "no answer in 8 s"
+    cameras = [Camera.remote(), AsyncCamera.remote()]
+    before = get([camera.read.remote(4) for camera in cameras])
+    errors = list(map(answer, [it.remote(120_000_000) for it in [read, *(camera.read for camera in cameras)]]))
+    after = [answer(camera.read.remote(4))[:-1] for camera in cameras]
+    size = answer(read.remote(2_000_000))
     subprocess.run(["umount", "--lazy", DIR], check=True)
-    return got != "read" and differs(got, "OutOfDiskError")
+    return differs((errors, after, size), (["OutOfDiskError"] * 3, before, 2_000_000))
 
 
 run(main)

@@ -1,38 +1,43 @@
-# Bug U7: open.
-"""Tasks submit small jobs, which all wait for a model that is still loading. At a backlog of 1 GiB they are slowed, but
-each job still takes the node's memory. From there on it should take none."""
+# Bug U7: fixed.
+"""Tasks submit small jobs, which all wait for a model that is still loading. They are slowed, but go on until the node has
+no memory left. Right: they wait before that, other work goes on meanwhile, and every job is done in the end."""
 
 from _tools import *
 
-JOBS = 2**30 // 2_000  # What counts as 1 GiB, with these arguments.
-PRODUCERS = 8
+MEMORY_MB, PRODUCERS, JOBS = 200, 4, 50_000
 
 
 @ray.remote(num_cpus=0)
 def load_model():
-    time.sleep(1000)
+    wait_until(lambda: os.path.exists(f"{DIR}/loaded"), 200)
 
 
-@ray.remote
+@ray.remote(deterministic=True)
 def score(model, sample):
     return len(sample)
 
 
 @ray.remote(num_cpus=0)
-def produce(model, jobs):
+def produce(model):
     with ray.batch():
-        for _ in range(jobs // PRODUCERS):
-            score.remote(model[0], bytes(900))
+        refs = [score.remote(model[0], bytes(900)) for _ in range(JOBS // 100 if CONTROL else JOBS)]
+    return sum(ray.get(refs)) // len(refs)
 
 
 def main():
+    Path(DIR, "meminfo").write_text(f"MemTotal: {MEMORY_MB << 10} kB\nMemAvailable: {MEMORY_MB << 10} kB\n")
+    sh(f"mount --bind {DIR}/meminfo /proc/meminfo && mount -t tmpfs none /sys/fs/cgroup")
     ray.init(num_cpus=2)
-    model, used_mb = load_model.remote(), []
-    for jobs in JOBS * 21 // 20, 0 if CONTROL else JOBS // 8:
-        ray.get([produce.remote([model], jobs) for _ in range(PRODUCERS)])
-        used_mb.append(max(it.info["memory_info"].rss for it in psutil.process_iter(["memory_info"])) >> 20)
-    print(f"the node grew from {used_mb[0]} MB to {used_mb[1]}")
-    return used_mb[1] > used_mb[0] + 5
+    model = load_model.remote()
+    producers = [produce.remote([model]) for _ in range(PRODUCERS)]
+    ray.wait(producers, timeout=5)
+    with ray.batch():
+        others = [score.remote(None, b"x") for _ in range(5_000)]
+    done = sum(get(others))
+    used_mb = max(it.memory_info().rss for it in psutil.process_iter()) >> 20  # The node is the largest.
+    print(f"the node has {used_mb} MB")
+    Path(DIR, "loaded").touch()
+    return differs((used_mb < MEMORY_MB, done, get(producers, 100)), (True, 5_000, [900] * PRODUCERS))
 
 
 run(main)

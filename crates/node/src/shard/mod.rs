@@ -29,7 +29,7 @@ use self::log::{Advances, Deferred, Ledger, Lookout, Mailer, Mark, Snapshots, Sw
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
 use self::placement::{Drain, Intake, Placer, Planner, Seats, Surveys, seats};
-use self::sessions::{Callers, Census, Desk, Pairing, QuotaTimer, Reads, Reception, Throttle};
+use self::sessions::{Burst, Callers, Census, Desk, Pairing, QuotaTimer, Reads, Reception, Throttle};
 use self::upkeep::Keeper;
 use crate::blobs::Blobs;
 use crate::context::Context;
@@ -50,6 +50,7 @@ pub(crate) struct Shard {
     placer: Placer,
     planner: Planner,
     quota_timer: QuotaTimer,
+    burst: Burst,
     reads: Reads,
     seats: Seats,
     surveys: Surveys,
@@ -100,6 +101,7 @@ impl Shard {
             placer: Placer::default(),
             planner: Planner::default(),
             quota_timer: QuotaTimer::default(),
+            burst: Burst::default(),
             reads: Reads::default(),
             seats: Seats::default(),
             surveys: Surveys::default(),
@@ -120,6 +122,7 @@ impl Shard {
         let Shard {
             callers,
             quota_timer,
+            burst,
             ledger,
             executor,
             interruptions,
@@ -133,6 +136,7 @@ impl Shard {
         Reception {
             callers,
             quota_timer,
+            burst,
             desk: Desk { ledger, executor, interruptions, keeper, pairing, reads, surveys, throttle },
         }
     }

@@ -52,6 +52,8 @@ pub struct Limits {
     pub open_jobs: usize,
     /// A node lets this many blocked tasks keep their processes, beside those that must.
     pub blocked_tasks: usize,
+    /// The node's memory has room for this many unfinished submissions in a shard.
+    pub backlog: u64,
     /// How many shards ask the registry for a name, once there are more nodes than the square of this.
     pub name_fan_out: usize,
     pub timeouts: Timeouts,
@@ -78,6 +80,7 @@ impl Default for Limits {
             segment_bytes: 8 << 20,
             open_jobs: 16 << 10,
             blocked_tasks: 256,
+            backlog: u64::MAX,
             name_fan_out: 4,
             timeouts: Timeouts::default(),
         }

@@ -107,6 +107,7 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
     job.upset(d.lsn);
     let step = job.step_mut(id.index);
     step.progress = Progress::Skipped;
+    step.redraw();
     let spec = step.spec.clone();
     d.fail(&spec, &failure);
 }

@@ -91,7 +91,7 @@ pub(super) struct Front {
 pub enum Progress {
     Open,
     Finished(Digest),
-    /// The call was cancelled, kept crashing its worker or had no room for its checkpoint. It is never replayed.
+    /// The call was cancelled, kept crashing its worker or met a full disk. It is never replayed.
     Skipped,
 }
 

@@ -6,6 +6,7 @@ use upwell_protocol::session::{Backlog, Reply, Warning};
 use upwell_protocol::{BlobId, Body, Duration, Failure, ObjectId, Purpose, SessionId, TaskId, Time, Value, earliest};
 use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
+use super::attempt::Attempt;
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, fallbacks};
 use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
@@ -51,6 +52,10 @@ pub(crate) struct Host {
     covered: u64,
     /// No checkpoint is taken until the steps before this have been sent, since it would cut the record of their turns.
     scripted: u64,
+    /// The steps from this one on have taken no turn in an earlier worker.
+    first_new: u64,
+    /// How many replies, submissions and the like its worker has made.
+    pub outputs: u64,
     /// Its background has grown since the last attempt at a checkpoint.
     pub has_new_turns: bool,
     /// What of its background's history the worker has yet to repeat, until it has been told that there is no more.
@@ -126,6 +131,8 @@ impl Host {
             reminders: 0,
             covered: 0,
             scripted: 0,
+            first_new: 0,
+            outputs: 0,
             has_new_turns: false,
             background_replayed: Some(background),
             disowned: 0,
@@ -145,18 +152,29 @@ impl Host {
     }
 
     /// Lets the actor's calls overlap if they may, and tells its new worker how they and its threads took turns before.
-    pub fn arrange_turns(&mut self, cx: &mut Context, job: &Job) {
+    pub fn arrange_turns(&mut self, cx: &mut Context, job: &Job, never_sent: Option<u64>) {
         self.max_in_flight.take_if(|_| job.spec().is_concurrent());
         let pieces = job.background().map_or(&[][..], |background| &background.turns);
         if pieces.is_empty() && !self.allows_overlap() {
             return;
         }
         self.scripted = job.indices().end;
+        self.first_new = if pieces.is_empty() { 0 } else { never_sent.unwrap_or(self.scripted) };
         let steps = job.indices().filter_map(|index| job.step(index));
         let mut skipped = steps.filter(|step| step.progress == Progress::Skipped).map(|step| step.spec.id).collect();
         for pieces in pieces.chunks(TURN_PIECES_PER_ORDER) {
             cx.reply(self.session, Reply::Turns { pieces: pieces.to_vec(), skipped: std::mem::take(&mut skipped) });
         }
+    }
+
+    pub fn first_never_sent(&self) -> u64 {
+        self.first_new.max(self.next.unwrap_or(0))
+    }
+
+    /// Whether nothing but the attempt's own outputs can have shown what its step has done.
+    pub fn has_not_shown(&self, attempt: &Attempt) -> bool {
+        attempt.step.index >= self.first_new
+            && (attempt.is_pending || self.outputs == attempt.outputs_before + attempt.outputs)
     }
 
     pub fn allows_overlap(&self) -> bool {

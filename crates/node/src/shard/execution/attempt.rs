@@ -30,6 +30,8 @@ pub(crate) struct Attempt {
     pub is_pending: bool,
     /// How many submissions, puts, waits and items it has made, new or repeated.
     pub outputs: u64,
+    /// How many its actor's worker had made when it began.
+    pub outputs_before: u64,
     /// It is a bundle of one, so its worker does not say when it begins.
     pub is_unannounced: bool,
     /// The attempt before it was ended to make the task dormant.
@@ -92,6 +94,7 @@ impl Attempt {
             spell: Spell::default(),
             is_pending: false,
             outputs: 0,
+            outputs_before: 0,
             is_unannounced: false,
             has_woken: false,
             has_blocked: false,

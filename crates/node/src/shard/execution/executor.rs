@@ -54,6 +54,8 @@ pub(crate) struct Executor {
     findings: Map<TaskId, (StepId, Findings)>,
     /// Actors whose workers keep dying get no other before this.
     backoffs: Map<TaskId, Time>,
+    /// For an actor whose worker was aborted, the first call that no worker has been sent.
+    never_sent: Map<TaskId, u64>,
     pub lateness: Lateness,
     /// What each worker has said in an [`upwell_protocol::session::Op::Follow`], until its next submission.
     pub followed: Map<SessionId, TaskId>,
@@ -85,6 +87,7 @@ impl Executor {
             testimony: Testimony::default(),
             findings: Map::default(),
             backoffs: Map::default(),
+            never_sent: Map::default(),
             lateness: Lateness::default(),
             followed: Map::default(),
             redone: Map::default(),
@@ -165,6 +168,14 @@ impl Executor {
         self.hosts.get_mut(self.hosted_by.get(&worker)?)
     }
 
+    pub fn handle_begin(&mut self, worker: SessionId, task: Option<TaskId>) {
+        self.testimony.handle_begin(worker);
+        let outputs = self.host_on(worker).map_or(0, |host| host.outputs);
+        if let Some(attempt) = self.attempt(worker, task) {
+            (attempt.is_pending, attempt.outputs_before) = (false, outputs);
+        }
+    }
+
     /// Returns all of the node's GPUs, and first those that this worker's actor then has.
     pub fn keep_gpus(&mut self, worker: SessionId, former: &[u32]) -> Vec<u32> {
         self.hosted_by.get(&worker).map_or_else(Vec::new, |actor| self.staffing.local.exchange_gpus(*actor, former))
@@ -234,6 +245,7 @@ impl Executor {
         ledger.ask_for(cx, left_behind.iter().copied());
         let Some(job) = ledger.tables().job(id) else {
             self.dormant.remove(&id);
+            self.never_sent.remove(&id);
             self.staffing.release(id);
             return true;
         };
@@ -247,7 +259,7 @@ impl Executor {
             let mut host = Host::new(cx.now, id, session, gpus, background.unwrap_or_default());
             host.vitals = Vitals::begin(cx, job);
             host.keeps_no_history = job.spec().keeps_no_history();
-            host.arrange_turns(cx, job);
+            host.arrange_turns(cx, job, self.never_sent.remove(&id));
             self.hosts.insert(id, host);
             self.hosted_by.insert(session, id);
             self.testimony.hand_over(session);
@@ -389,6 +401,7 @@ impl Executor {
             attempt.is_timed = self.hosts[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;
             *attempt.findings() = self.findings_of(run.spec.id);
             attempt.is_pending = run.is_announced() && !attempt.is_resumed;
+            attempt.outputs_before = self.hosts[&actor].outputs;
             self.attempts.insert(run.spec.id, attempt);
             cx.reply(session, Reply::Run(run));
         }
@@ -545,6 +558,31 @@ impl Executor {
             ledger.commit(cx, Record::Skip { step: id, failure });
         }
         self.pump(cx, ledger, keeper, id.job);
+    }
+
+    /// Fails what the worker is running, as far as a replay can do without it. If it fails anything, the worker must go.
+    ///
+    /// Where an actor has several threads, one may have shown what another's call has done so far. That call stays.
+    pub fn abort(&mut self, cx: &mut Context, ledger: &mut Ledger, worker: SessionId, failure: &Failure) -> bool {
+        let host = self.actor_on(worker).and_then(|actor| self.hosts.get(&actor));
+        let may_go = |attempt: &&Attempt| {
+            let job = ledger.tables().job(attempt.step.job).filter(|job| job.is_open(attempt.step.index));
+            job.is_some_and(|job| {
+                host.is_none_or(|host| {
+                    (host.allows_overlap() || host.running() == Some(attempt.step))
+                        && (job.has_one_thread() || attempt.step.index == 0 || host.has_not_shown(attempt))
+                })
+            })
+        };
+        let on_worker = self.attempts.values().filter(|attempt| attempt.session == worker);
+        let steps: BTreeSet<_> = on_worker.filter(may_go).map(|attempt| attempt.step).collect();
+        self.never_sent.extend(host.filter(|_| !steps.is_empty()).map(|host| (host.job, host.first_never_sent())));
+        let is_constructor = |step: &&StepId| host.is_some() && step.index == 0;
+        match steps.first().filter(is_constructor) {
+            Some(step) => ledger.commit(cx, Record::Fail { job: step.job, failure: failure.clone() }),
+            None => steps.iter().for_each(|&step| ledger.commit(cx, Record::Skip { step, failure: failure.clone() })),
+        }
+        !steps.is_empty()
     }
 
     /// The next task of its bundle, if there is one, inherits its worker and all that it had taken.

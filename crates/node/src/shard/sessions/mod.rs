@@ -20,7 +20,7 @@ mod throttle;
 pub(crate) use self::callers::Callers;
 pub(crate) use self::census::Census;
 pub(crate) use self::pairing::Pairing;
-pub(crate) use self::quota::QuotaTimer;
+pub(crate) use self::quota::{Burst, QuotaTimer};
 pub(crate) use self::reads::digest_of_wait;
 pub(crate) use self::reads::{ReadId, Reads};
 pub(crate) use self::reception::Reception;

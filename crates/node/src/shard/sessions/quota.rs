@@ -1,21 +1,30 @@
 //! Keeps requests from filling the disks of a shard's copies. One that does not fit waits a moment for room, and is
 //! then refused: what it would have made is an error instead. A routine checkpoint that does not fit is left out.
-//! One that goes with a reply may be the only record of what the call did, so the reply waits for it. But if every
-//! reply has one, the call fails instead: nothing shows what it did until a later checkpoint has been kept.
+//! One that goes with a reply may be the only record of what the call did. If every reply has one, the call fails and its
+//! worker goes on: nothing shows what it did until a later checkpoint has been kept. Any other such reply, like what a
+//! step has read, can be refused only by ending the worker. So it waits for longer first.
 
 use upwell_protocol::session::{Op, PutKind, Request, Warning};
-use upwell_protocol::{Body, Duration, Failure, Kind, Need, SessionId, Time, Value};
+use upwell_protocol::{Body, CallerId, Duration, Failure, Kind, Lsn, Need, SessionId, Time, Value};
 use upwell_store::tables::Record;
 
 use super::callers::{Caller, Callers};
 use super::requests::Desk;
 use crate::context::Context;
+use crate::shard::log::Ledger;
 
 /// Long enough for refs that have just been dropped to free their room on every copy.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The same, where a refusal costs an actor its process.
+const LONG_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 /// Anything larger is data, and not just the cost of asking.
 const TRIFLE_BYTES: u64 = 1 << 10;
+
+/// What the copies have written is in their reports of room this long after it is saved.
+const REPORT_LAG: Duration = Duration::from_millis(300);
+/// Other shards may be filling the same disks just as fast.
+const BURST_RIVALS: u64 = 4;
 
 pub(super) enum Ruling {
     /// Its values may have been replaced by the failure.
@@ -23,6 +32,8 @@ pub(super) enum Ruling {
     Wait,
     /// For a submission, or for a reply, whose call is then left out of any replay.
     Refuse(Failure),
+    /// The worker cannot go on without it, so what it is running fails.
+    Abort(Failure),
 }
 
 /// What matters of the step that is asking, if one is.
@@ -33,15 +44,53 @@ struct Asker {
     is_replaying: bool,
 }
 
+/// The inputs that have been let in since the disks' room was last known. They come far faster than it is measured.
+#[derive(Default)]
+pub(crate) struct Burst {
+    size_bytes: u64,
+    /// The last time at which some were unsaved, and the record of the last.
+    unsaved_at: Time,
+    end: Lsn,
+}
+
+impl Burst {
+    /// The room that they may yet take.
+    fn claim_bytes(&mut self, now: Time, ledger: &Ledger) -> u64 {
+        if !ledger.is_saved(self.end.min(ledger.appended())) {
+            self.unsaved_at = now;
+        } else if now >= self.unsaved_at + REPORT_LAG {
+            self.size_bytes = 0;
+        }
+        BURST_RIVALS * self.size_bytes
+    }
+
+    /// Call as the request is served.
+    pub fn note(&mut self, now: Time, ledger: &Ledger, op: &Op) {
+        if let size_bytes @ 1.. = inputs_bytes(op) {
+            let end = Lsn(ledger.appended().0 + 1);
+            *self = Burst { size_bytes: self.size_bytes + size_bytes, unsaved_at: now, end };
+        }
+    }
+}
+
 /// Rules on the first request of the caller's backlog.
-pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller: &mut Caller) -> Ruling {
+pub(super) fn rule(
+    cx: &mut Context,
+    desk: &mut Desk,
+    burst: &mut Burst,
+    session: SessionId,
+    caller: &mut Caller,
+) -> Ruling {
     let request = caller.backlog.front_mut().expect("there is a request");
-    if !cx.disks.may_lack(size_bytes(&request.op)) {
+    let inputs_bytes = inputs_bytes(&request.op);
+    let claim_bytes = if inputs_bytes > 0 { inputs_bytes + burst.claim_bytes(cx.now, desk.ledger) } else { 0 };
+    if !cx.disks.may_lack(size_bytes(&request.op).max(claim_bytes)) {
         caller.short_since = None;
         return Ruling::Serve;
     }
     let attempt = desk.executor.attempt(session, request.within).map(|attempt| (attempt.step, attempt.replaying));
     let (tables, is_replaying) = (desk.ledger.tables(), attempt.is_some_and(|(_, replaying)| replaying));
+    let is_open = attempt.is_none_or(|(step, _)| tables.job(step.job).is_some_and(|job| job.is_open(step.index)));
     let step = attempt.and_then(|(step, _)| tables.step(step)).map(|step| &*step.spec);
     let asker =
         step.map_or(Asker::default(), |it| Asker { is_step: true, is_declared: it.deterministic, is_replaying });
@@ -51,20 +100,16 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
     let may_fail = saves_every_call && step.is_some_and(|it| matches!(it.kind, Kind::Call(_)) && !it.deterministic);
     let class = actor.map(|spec| spec.label.clone()).unwrap_or_default();
 
-    // What has been read cannot be refused, so it waits rather than take the reserve.
-    if let Op::Inputs { piece, .. } = &request.op
-        && piece.len() as u64 > TRIFLE_BYTES
-        && let Some(failure) = cx.disks.shortage(cx.view, desk.ledger.shard, piece.len() as u64, Need::Upkeep)
-    {
+    let is_logged = is_open && !actor.is_some_and(|spec| spec.keeps_no_history());
+    let lack = |size_bytes| cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, Need::Upkeep);
+    if inputs_bytes > 0 && is_logged && lack(claim_bytes).is_some() {
+        let Some(failure) = lack(inputs_bytes) else { return Ruling::Wait };
         if caller.short_since.is_none() {
             desk.ledger.snapshots.want_room(cx.now);
         }
-        let has_waited = cx.now >= *caller.short_since.get_or_insert(cx.now) + PATIENCE;
-        if let Some(driver) = driver.filter(|_| has_waited && !std::mem::replace(&mut caller.has_told_of_wait, true)) {
-            let text = format!("A task or call waits to record what it has read, since {failure}.");
-            desk.ledger.commit(cx, Record::Warn(driver, Warning { key: "no room for inputs".into(), text }));
-        }
-        return Ruling::Wait;
+        desk.executor.give_up_fallbacks(cx, desk.ledger);
+        let text = format!("A task or call waits to record what it has read, since {failure}.");
+        return wait_or_abort(cx, desk, caller, driver, Warning { key: "no room for inputs".into(), text }, failure);
     }
 
     let refusal = shortage_for_data(cx, desk, &request.op, asker);
@@ -79,19 +124,15 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
     desk.executor.give_up_fallbacks(cx, desk.ledger);
     // Such a checkpoint is tried again later, and holds up its actor's replies meanwhile.
     let is_routine = matches!(request.op, Op::Checkpoint { .. });
-    let shortage = refusal.as_ref().or(skip.as_ref());
-    let is_passing =
-        matches!(shortage, Some(Failure::OutOfDisk { node, .. }) if cx.disks.expects_relief(cx.view, *node));
+    let is_passing = refusal.as_ref().or(skip.as_ref()).is_some_and(|failure| is_passing(cx, failure));
     if !is_routine && (cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE || is_passing) {
         return Ruling::Wait;
     }
     let fails = skip.clone().filter(|_| !is_routine && may_fail);
-    if let Some(failure) = skip.as_ref().filter(|_| !is_routine && fails.is_none()) {
-        if let Some(driver) = driver.filter(|_| !std::mem::replace(&mut caller.has_told_of_wait, true)) {
-            let text = format!("A reply of {class} waits for its checkpoint, since {failure}.");
-            desk.ledger.commit(cx, Record::Warn(driver, Warning { key: format!("waits for room:{class}"), text }));
-        }
-        return Ruling::Wait;
+    if let Some(failure) = skip.clone().filter(|_| !is_routine && fails.is_none()) {
+        let text = format!("A reply of {class} waits for its checkpoint, since {failure}.");
+        let warning = Warning { key: format!("waits for room:{class}"), text };
+        return wait_or_abort(cx, desk, caller, driver, warning, failure);
     }
 
     let mut warnings = Vec::new();
@@ -102,8 +143,11 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
         let blob = state_of(&mut request.op).and_then(Option::take).and_then(|state| state.blob().copied());
         blob.into_iter().for_each(|blob| desk.keeper.let_go(desk.ledger, blob.id));
     }
-    // Otherwise the call itself raises.
-    if let Some(failure) = refusal.as_ref().filter(|_| asker.is_step || !request.confirm) {
+    // A driver that waits for the answer needs no warning, as its call raises.
+    if let (Some(failure), Op::Put { kind: PutKind::Input, .. }) = (&refusal, &request.op) {
+        let text = format!("A large input is not recorded, since {failure}. A replay would read it anew.");
+        warnings.push(Warning { key: "no room for an input".into(), text });
+    } else if let Some(failure) = refusal.as_ref().filter(|_| asker.is_step || !request.confirm) {
         let text =
             format!("Some puts, submissions or results were refused, and raise OutOfDiskError, since {failure}.");
         warnings.push(Warning { key: "no room".into(), text });
@@ -119,15 +163,43 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
     refusal.map_or(Ruling::Serve, |failure| refuse(desk, request, asker, failure))
 }
 
+fn wait_or_abort(
+    cx: &mut Context,
+    desk: &mut Desk,
+    caller: &mut Caller,
+    driver: Option<CallerId>,
+    warning: Warning,
+    failure: Failure,
+) -> Ruling {
+    let waited = cx.now - *caller.short_since.get_or_insert(cx.now);
+    if let Some(driver) =
+        driver.filter(|_| waited >= PATIENCE && !std::mem::replace(&mut caller.has_told_of_wait, true))
+    {
+        desk.ledger.commit(cx, Record::Warn(driver, warning));
+    }
+    if waited < LONG_PATIENCE || is_passing(cx, &failure) { Ruling::Wait } else { Ruling::Abort(failure) }
+}
+
+fn is_passing(cx: &Context, shortage: &Failure) -> bool {
+    matches!(shortage, Failure::OutOfDisk { node, .. } if cx.disks.expects_relief(cx.view, *node))
+}
+
 fn bytes_of(value: &Value) -> u64 {
     value.blob().map_or(value.inline_bytes() as u64, |blob| blob.size_bytes)
+}
+
+/// Of what a step has read, if that is more than a trifle.
+fn inputs_bytes(op: &Op) -> u64 {
+    match op {
+        Op::Inputs { piece, .. } | Op::Turns(piece) if piece.len() as u64 > TRIFLE_BYTES => piece.len() as u64,
+        _ => 0,
+    }
 }
 
 fn size_bytes(op: &Op) -> u64 {
     match op {
         Op::Submit { spec, .. } => spec.args.len() as u64,
         Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => bytes_of(value),
-        Op::Inputs { piece, .. } => piece.len() as u64,
         Op::Yield(yielded) => yielded.item.as_ref().map_or(0, bytes_of),
         Op::Finish(finish) => {
             finish.results.iter().chain(&finish.checkpoint).map(bytes_of).fold(0, u64::saturating_add)

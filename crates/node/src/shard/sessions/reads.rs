@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::session::{FETCH_ALLOWANCE, Reply, VALUES_PER_REPLY, is_race};
-use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, Value, codec, earliest};
+use upwell_protocol::session::{FETCH_ALLOWANCE, Reply, VALUES_PER_REPLY, Warning, is_race};
+use upwell_protocol::{
+    CallerId, Digest, Duration, Lsn, Map, ObjectId, SessionId, Spec, TaskId, Time, Value, codec, earliest,
+};
 use upwell_store::tables::{Answer, By, Objects, Record, Slot, StepId};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -36,6 +38,8 @@ pub(crate) struct Reads {
     timeouts: BTreeSet<(Time, ReadId)>,
     /// Those that wait for room, by the backlog that each must see the shard fall below.
     crowded: BTreeSet<(u64, ReadId)>,
+    /// The last submission that each session has added to a backlog which fills the memory, and its program.
+    excess: Map<SessionId, (TaskId, CallerId)>,
     dormancy: Dormancy,
     errors: ErrorWatch,
     read_ahead: ReadAhead,
@@ -63,8 +67,8 @@ enum Kind {
     Get { sealed: usize },
     /// Ends once `lacking` more objects are sealed. With `fetch_until`, their blobs must be here by then too.
     Wait { lacking: usize, timeout_at: Option<Time>, fetch_until: Option<Time>, outcome: Outcome },
-    /// Ends once fewer submissions are unfinished.
-    Room { below: u64, timeout_at: Time },
+    /// Ends once fewer submissions are unfinished. It does not time out while its caller's `excess` is.
+    Room { below: u64, timeout_at: Time, excess: Option<(TaskId, CallerId)>, has_warned: bool },
 }
 
 enum Outcome {
@@ -178,6 +182,12 @@ impl Reads {
         self.advance(cx, ledger, executor, id);
     }
 
+    pub fn handle_submission(&mut self, cx: &Context, ledger: &Ledger, session: SessionId, spec: &Spec) {
+        if ledger.tables().unfinished() >= cx.copies.limits().backlog {
+            self.excess.insert(session, (spec.id, spec.driver));
+        }
+    }
+
     pub fn await_room(
         &mut self,
         cx: &mut Context,
@@ -187,10 +197,10 @@ impl Reads {
         reader: Reader,
         below: u64,
     ) {
-        let timeout_at = cx.now + ROOM_TIMEOUT;
+        let (below, timeout_at) = (below.min(cx.copies.limits().backlog), cx.now + ROOM_TIMEOUT);
         self.timeouts.insert((timeout_at, id));
         self.crowded.insert((below, id));
-        let kind = Kind::Room { below, timeout_at };
+        let kind = Kind::Room { below, timeout_at, excess: self.excess.remove(&id.session), has_warned: false };
         self.open.insert(id, Read { objects: Vec::new(), reader, blocked: false, waiter: None, kind });
         self.advance(cx, ledger, executor, id);
     }
@@ -262,7 +272,25 @@ impl Reads {
                 }
                 return;
             }
-            Kind::Room { below, timeout_at } if ledger.tables().unfinished() < *below || *timeout_at <= cx.now => {
+            Kind::Room { timeout_at, excess: Some((task, driver)), has_warned, .. }
+                if *timeout_at <= cx.now
+                    && ledger.tables().unfinished() >= cx.copies.limits().backlog
+                    && ledger.tables().is_under_way(*task) =>
+            {
+                self.timeouts.remove(&(*timeout_at, id));
+                *timeout_at = cx.now + ROOM_TIMEOUT;
+                self.timeouts.insert((*timeout_at, id));
+                if !std::mem::replace(has_warned, true) {
+                    let text = format!(
+                        "remote() waits, since node {} has {} unfinished tasks and calls, and memory for no more. If \
+                         they need something that has yet to be submitted, submit that first",
+                        cx.me(),
+                        ledger.tables().unfinished()
+                    );
+                    ledger.commit(cx, Record::Warn(*driver, Warning { key: "no memory for backlog".into(), text }));
+                }
+            }
+            Kind::Room { below, timeout_at, .. } if ledger.tables().unfinished() < *below || *timeout_at <= cx.now => {
                 cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() });
                 return self.close(ledger, executor, id);
             }
@@ -314,6 +342,7 @@ impl Reads {
 
     /// The session is over.
     pub fn close_all(&mut self, ledger: &mut Ledger, executor: &mut Executor, session: SessionId) {
+        self.excess.remove(&session);
         for read in self.of_session(session) {
             if self.dormancy.task_of(read).is_none() {
                 self.close(ledger, executor, read);
@@ -353,7 +382,7 @@ impl Reads {
                 }
                 &read.objects
             }
-            Kind::Room { below, timeout_at } => {
+            Kind::Room { below, timeout_at, .. } => {
                 self.timeouts.remove(&(timeout_at, id));
                 self.crowded.remove(&(below, id));
                 &[]

@@ -9,7 +9,7 @@ use upwell_store::tables::{Record, Tables};
 
 use super::admission;
 use super::callers::Callers;
-use super::quota::{self, QuotaTimer, Ruling};
+use super::quota::{self, Burst, QuotaTimer, Ruling};
 use super::reads::ReadId;
 use super::requests::{Desk, is_repeat};
 use crate::Output;
@@ -25,6 +25,7 @@ const BLOBS_AWAITED: usize = 8;
 pub(crate) struct Reception<'a> {
     pub callers: &'a mut Callers,
     pub quota_timer: &'a mut QuotaTimer,
+    pub burst: &'a mut Burst,
     pub desk: Desk<'a>,
 }
 
@@ -162,10 +163,14 @@ impl Reception<'_> {
             {
                 price(cx.view, ledger, attempt.step, cx.now - attempt.started_at, &mut finish.results);
             }
-            let refusal = match if is_repeat { Ruling::Serve } else { quota::rule(cx, &mut self.desk, session, caller) }
-            {
+            let ruling =
+                if is_repeat { Ruling::Serve } else { quota::rule(cx, &mut self.desk, self.burst, session, caller) };
+            let refusal = match ruling {
                 Ruling::Serve => None,
-                Ruling::Wait => return self.quota_timer.set(cx.now),
+                Ruling::Abort(failure) if self.desk.executor.abort(cx, self.desk.ledger, session, &failure) => {
+                    return self.close(cx, session);
+                }
+                Ruling::Wait | Ruling::Abort(_) => return self.quota_timer.set(cx.now),
                 Ruling::Refuse(failure) => Some(failure),
             };
             let (Desk { ledger, executor, keeper, .. }, request) = (&mut self.desk, &caller.backlog[0]);
@@ -197,6 +202,7 @@ impl Reception<'_> {
                 return others.for_each(|blob| ledger.unpark(*blob, Waiter::Session(session)));
             }
             let request = caller.backlog.pop_front().expect("it was looked at");
+            self.burst.note(cx.now, self.desk.ledger, &request.op);
             self.desk.serve(cx, session, caller.id, caller.driver, request, refusal);
             blobs.into_iter().for_each(|blob| self.desk.keeper.let_go(self.desk.ledger, blob));
         }

@@ -103,6 +103,9 @@ impl Desk<'_> {
             if let Some(attempt) = self.executor.attempt(session, asker.reader.task) {
                 attempt.outputs += u64::from(op.is_output());
             }
+            if let Some(host) = self.executor.host_on(session) {
+                host.outputs += u64::from(op.is_output() && !matches!(op, Op::Turns(_)));
+            }
             match (op, refusal) {
                 (Op::Submit { spec, digest, site }, Some(failure)) => {
                     let question = (digest, site, Asks::Submission(&spec));
@@ -261,10 +264,7 @@ impl Desk<'_> {
                     self.ledger.commit(cx, Record::Turns { job, piece });
                 }
             }
-            Op::Begin => {
-                self.executor.testimony.handle_begin(id.session);
-                self.executor.attempt(id.session, reader.task).into_iter().for_each(|it| it.is_pending = false);
-            }
+            Op::Begin => self.executor.handle_begin(id.session, reader.task),
             Op::Dying => self.executor.testimony.handle_dying(id.session, reader.task),
             Op::Unsure => {
                 if let Some(host) = self.executor.host_on(id.session) {
@@ -377,6 +377,7 @@ impl Desk<'_> {
         let can_always_run = spec.group().is_none()
             && !matches!(spec.demand(), Some(Demand { placement: Placement::Node { soft: false, .. }, .. }));
         self.push_back_if_overloaded(cx, asker, &spec);
+        self.reads.handle_submission(cx, self.ledger, asker.id.session, &spec);
         if callee.is_none()
             && self.executor.attempt(asker.id.session, asker.reader.task).is_some_and(|attempt| attempt.replaying)
         {
