@@ -1,6 +1,6 @@
 # Bug L5: fixed.
 """The disks have no room for the first checkpoint of an `every_call` actor, nor for one that another actor needs with a
-reply. Their calls wait for room for as long as that lasts, so a program that would drop its refs on an error never does.
+reply. Their calls wait for room for as long as that lasts, so a program that would drop refs on an error never does.
 Right: they raise `OutOfDiskError`, and the second actor goes on as if it had not been called."""
 
 from _tools import *

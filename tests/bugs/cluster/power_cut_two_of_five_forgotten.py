@@ -1,5 +1,5 @@
 # Bug S60: fixed.
-"""Power fails on five machines, and two never come back. The operator forgets one and then the other, as `upwell status`
+"""Power fails on five machines, and two never come back. The operator forgets each in turn, as `upwell status`
 says. The first command is refused, and shards go on waiting for that node. Right: the cluster goes on."""
 
 from _tools import *

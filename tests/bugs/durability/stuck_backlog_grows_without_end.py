@@ -1,5 +1,5 @@
 # Bug U7: fixed.
-"""Tasks submit small jobs, which all wait for a model that is still loading. They are slowed, but go on until the node has
+"""Tasks submit small jobs, which wait for a model that is still loading. They are slowed, but go on until the node has
 no memory left. Right: they wait before that, other work goes on meanwhile, and every job is done in the end."""
 
 from _tools import *
