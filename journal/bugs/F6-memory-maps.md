@@ -23,6 +23,12 @@ was tried first, and hid from them what their own tasks had written. The test is
 **Large maps.** One of over 32 MB in a task, or 8 MB in a plain actor, has no view: to copy it would make the usual task, which fills its own slice, too slow to use. Up to 1 GB, the log now says which stretches
 were completed, and a replay maps the file privately for those, so their writes are not made again (`task_counts_in_a_huge_map.py`). That costs a sync and a save for each wait.
 
-**Still open.** In a large map, the writes since the last wait are made again (`task_adds_to_a_huge_map_between_waits.py`), and a replay reads what is there now. To save each page before its first write
-would need it protected, and then a system call that writes there would fail. What an actor's own threads write outside any call may be written again too. A word that the lost
+**A large map that the step had made itself** was added to twice, since its replay did not empty the file again. Such a file is all but empty, so what it holds is saved, at any size.
+A replay puts that back, unless a call, a command or a pool may have written there since (`_worker/inputs/fresh_maps.py`).
+The test is `test_a_large_map_that_its_task_had_made_is_begun_afresh_unless_another_has_filled_it`.
+
+**Still open.** In any other large map, the writes since the last wait are made again (`task_adds_to_a_huge_map_between_waits.py`), and a replay reads what is there now. To give every map of up to 256 MB a view was tried, and made that program right.
+But twelve tasks that each filled 1 MB of a map of 200 MB then took 11.8 s and not 0.13, on a crowded machine, and each had 836 MB and not 37. One for each core would exhaust a machine.
+To save each page before its first write
+would need it protected, and then a system call that writes there would fail. What an actor's own threads write outside any call may be written again too, and nothing has been tried for that. A word that the lost
 attempt had changed, and that the re-run leaves as it first was, keeps the lost attempt's value.

@@ -429,8 +429,8 @@ class Recorder:
         """Whether the step keeps ending its own process, and is to find its marker as that is now."""
 
     @staticmethod
-    def take_output() -> bool:
-        """Whether the step has made a call or yielded an item since this was last asked."""
+    def count_outputs() -> int:
+        """It rises as the step makes a call or yields an item."""
 
     @staticmethod
     def discard_past() -> None:

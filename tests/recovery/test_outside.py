@@ -326,6 +326,29 @@ def test_a_task_adds_to_a_map_once(testbed, folder, length):
     assert np.fromfile(path, np.int64).tolist() == [6, *[0] * (length - 2), 101]
 
 
+def test_a_large_map_that_its_task_had_made_is_begun_afresh_unless_another_has_filled_it(testbed, folder):
+    @upwell.remote
+    def survey():
+        given = np.memmap(folder / "given", np.uint8, "w+", shape=40 << 20)
+        subprocess.run(f"printf x 1<> {folder}/given", shell=True, check=True)
+        first = np.memmap(folder / "first", np.uint8, "w+", shape=40 << 20)
+        first[5] += 1
+        second = np.lib.format.open_memmap(folder / "second.npy", "w+", np.uint8, (2 << 30,))
+        for grid in first, second:
+            grid[-1] += 1
+            append(folder / "progress", "done")
+        with upwell.unrecorded():
+            (folder / "ready").touch()
+            until((folder / "killed").exists)
+        return [int(it) for it in (given[0], first[5], first[-1], np.load(folder / "second.npy", "r")[-1])]
+
+    counts = survey.remote()
+    until((folder / "ready").exists)
+    testbed.kill_node_of("survey")
+    (folder / "killed").touch()
+    assert upwell.get(counts) == [ord("x"), 1, 1, 1]
+
+
 def test_a_lock_that_was_held_at_the_death_is_held_again(testbed, folder):
     def is_taken():
         with upwell.unrecorded(), open(folder / "lock", "a") as other:

@@ -59,8 +59,8 @@ struct StepInputs {
     has_diverged: bool,
     is_listed: bool,
     sees_marker: bool,
-    /// It has made an output since this was last asked.
-    has_new_output: bool,
+    /// By all its branches, since it first read any input.
+    all_outputs: u64,
     /// How many outputs it has made, if an earlier attempt made any. Otherwise they are not counted.
     outputs: Option<u64>,
     /// For each place, how many branches have been started there, or objects numbered.
@@ -140,7 +140,7 @@ impl RecordedInputs for Inputs {
             _ => {}
         }
         if let Some(inputs) = within.filter(|_| op.is_output()).and_then(|step| self.steps.get_mut(&step)) {
-            inputs.has_new_output = true;
+            inputs.all_outputs += 1;
         }
         // Other branches race with the main one, so a count of theirs would mark no fixed point.
         if let Some(outputs) = within

@@ -194,9 +194,9 @@ impl<'a> Recorder<'a> {
         self.with_inputs(|inputs, _| inputs.sees_marker).unwrap_or(false)
     }
 
-    /// Whether the thread's step has made an output since this was last asked.
-    pub fn take_output(self) -> bool {
-        self.with_inputs(|inputs, _| std::mem::take(&mut inputs.has_new_output)).unwrap_or(false)
+    /// It rises with each output that the thread's step makes.
+    pub fn count_outputs(self) -> u64 {
+        self.with_inputs(|inputs, _| inputs.all_outputs).unwrap_or(0)
     }
 
     /// As [`Recorder::discard`], for every site and every branch.

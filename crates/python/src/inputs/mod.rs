@@ -98,8 +98,8 @@ impl Recorder {
     }
 
     #[staticmethod]
-    fn take_output() -> bool {
-        recorder().is_some_and(|it| it.take_output())
+    fn count_outputs() -> u64 {
+        recorder().map_or(0, |it| it.count_outputs())
     }
 
     #[staticmethod]

@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._process import thread
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import disks, large_files, maps, markers, outside
+from upwell._worker.inputs import disks, fresh_maps, large_files, maps, markers, outside
 from upwell._worker.inputs.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -140,6 +140,8 @@ class Handle:
     def begin(self, size_bytes: int, *, is_logged: bool) -> None:
         """It has just been opened, and had this size the first time."""
         self._size_bytes, self._is_new = size_bytes, not is_logged and Recorder.is_replaying()
+        if self._is_author:
+            fresh_maps.note_creation(self._name, self._token)
         if not self._is_writable and 0 < size_bytes <= _SMALL_FILE_BYTES:
             self._look(_SMALL_FILE_BYTES)
 

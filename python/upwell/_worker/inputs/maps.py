@@ -10,6 +10,7 @@ from __future__ import annotations
 import ctypes
 import functools
 import io
+import math
 import mmap
 import os
 import pickle
@@ -20,7 +21,7 @@ from typing import Any, NamedTuple
 from upwell._native import Performer, Recorder, Session
 from upwell._process import process, thread
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import clocks, entropy, outside
+from upwell._worker.inputs import clocks, entropy, fresh_maps, outside
 from upwell._worker.overlap.spawning import here
 
 MAX_BYTES = 8 << 20
@@ -152,14 +153,14 @@ def _regions(access: bytes = b" rw-s ") -> list[_Region]:
     return regions
 
 
-def _mapped(*, are_large: bool = False) -> dict[tuple[str, int], _Region]:
+def _mapped(*, are_large: bool = False, most_bytes: float = _MAX_PRIVATE_BYTES) -> dict[tuple[str, int], _Region]:
     """Two views of one file would not show each other's writes, so a file that is mapped twice has none."""
     regions = [functools.reduce(lambda it, view: view.beneath(it), _views, it) for it in (_regions() if paths else ())]
     regions = [it for it in regions if it.path in paths]
     if paths and not regions and not _private and not _is_any_open():
         paths.clear()
     limit_bytes = MAX_BYTES if process.actor and not process.actor.background else MAX_SEARCHED_BYTES
-    least, most = (limit_bytes, _MAX_PRIVATE_BYTES) if are_large else (0, limit_bytes)
+    least, most = (limit_bytes, most_bytes) if are_large else (0, limit_bytes)
     names = [it.path for it in regions]
     return {(it.path, it.offset): it for it in regions if least < it.size_bytes <= most and names.count(it.path) == 1}
 
@@ -187,6 +188,7 @@ def end_call() -> None:
     if _call:
         _end_views(is_news=not _call[1])
         _share_again()
+        fresh_maps.end_call()
         _is_incomplete = False
         _saved.clear()
         _call = None
@@ -209,13 +211,13 @@ def _complete() -> None:
         _is_incomplete = False
         _sync(_mapped(are_large=True))
         record(_COMPLETED, None)
-        outside.save()
+        outside.save("")
 
 
 def _keep_private() -> None:
     global _is_incomplete
     if (large := _mapped(are_large=True)) and recall(_COMPLETED):
-        for region in large.values():
+        for region in (it for it in large.values() if it.path not in fresh_maps.put_back):
             with unrecorded(), io.FileIO(region.path, "r+") as file:
                 _map(region.address, region.size_bytes, file, region.offset, mmap.MAP_PRIVATE)
             _private.append(region)
@@ -233,6 +235,7 @@ def _share_again() -> None:
 
 
 def _begin_stretch(site: int, past: tuple[Any] | None) -> None:
+    fresh_maps.look({path for path, _ in _mapped(are_large=True, most_bytes=math.inf)})
     _keep_private()
     mapped = _mapped()
     for key in _saved.keys() - (past[0] if past else mapped or _saved).keys():
@@ -244,7 +247,7 @@ def _begin_stretch(site: int, past: tuple[Any] | None) -> None:
     elif mapped:
         _sync(mapped)
         record(site, {key: _save(key, region) for key, region in mapped.items()})
-        outside.save()
+        outside.save("")
 
 
 def _save(key: tuple[str, int], region: _Region) -> tuple[bool, bytes | outside.Summary]:
@@ -365,7 +368,7 @@ class _Overlapping:
             self._link = site_of(entropy.real_urandom(8))
         record(site, (previous, self._link, entries))
         _sync(mapped)
-        outside.save()
+        outside.save("")
 
     def publish(self) -> None:
         """The file has all that was written before the last turn in the log."""
@@ -423,6 +426,10 @@ def _intercept() -> None:
             _catch_up()
         return bool(otherwise and otherwise(seconds))
 
+    def saving(save: Callable[..., None], path: str | None = None, **options: Any) -> None:
+        fresh_maps.note_change(path)
+        save(path, **options)
+
     def wrap(owner: Any, name: str, around: Callable[..., Any]) -> None:
         request = getattr(owner, name)
         setattr(owner, name, lambda *args, **keywords: around(request, *args, **keywords))
@@ -431,5 +438,6 @@ def _intercept() -> None:
         wrap(Session, name, waiting)
     for owner, name in (Session, "submit"), (Performer, "yield_item"), (outside.Request, "carry_out"):
         wrap(owner, name, showing)
+    wrap(outside, "save", saving)
     if not overlapping.is_in_use:
         clocks.sleep_instead = sleeping

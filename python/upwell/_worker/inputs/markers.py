@@ -26,6 +26,8 @@ class _Step:
         """All of its threads have one marker."""
         self.marker: str | None = None
         self.is_followed = False
+        self.outputs = 0
+        """At its latest change."""
         self.ahead: str | None = None
         """An earlier attempt's marker, until this one comes to it."""
         self.shown: str | None = None
@@ -156,7 +158,7 @@ def note_change(path: str | None, *, is_done: bool) -> bool:
     step.spent |= step.asked - own
     step.asked, step.tally = own, step.tally if step.tally == path else None
     if is_done or not step.ahead:  # Otherwise it is only writing again what it had before its marker.
-        has_called = Recorder.take_output()
+        has_called, step.outputs = step.outputs != Recorder.count_outputs(), Recorder.count_outputs()
         if not own - step.spent and not step.ahead and not has_called and step.may_follow_marker_by(path):
             step.set_marker(step.marker, is_followed=True)
         else:

@@ -168,7 +168,7 @@ def observe(site: int, act: Callable[[], T], path: str | None = None) -> T:
 
 
 def save(path: str | None = None, *, is_done: bool = True, waits: bool = True) -> None:
-    """For the sake of a change, which may be to just one `path`."""
+    """For the sake of a change, which may be to just one `path`. An empty one stands for a memory map."""
     global _saves
     _saves += 1
     has_marker = markers.note_change(path, is_done=is_done)
