@@ -6,6 +6,7 @@ So it was, however long ago, if a library had unlocked its file and kept it open
 **Cause.** Every change since the image was taken for an unanswered call's.
 
 **A first fix** noted how each reply had left the file. That told nothing if the actor died in a call or had threads, if the file had been replaced by a rename, or if the file system had no extended attributes.
+And a file of over 64 MB had no such note, though its journal was put back.
 
 **Fix.** A file is put back only if every change since the image is accounted for as the actor's own.
 

@@ -1,6 +1,7 @@
 # Bug K54: fixed.
 """An idle actor dies, and another process takes its file's lock and adds a row. So it does after an actor with threads
-has closed its file. Their restores undid those rows. They should stay."""
+has closed its file. Their restores undid those rows, as did one of a file that is too large to be put back, whose
+journal had the row. They should stay."""
 
 from harness import *
 from _tools import *
@@ -28,7 +29,16 @@ def main():
     add_row(paths[1])
     ray.kill(threaded, no_restart=False)
     answer(threaded.__ray_ready__.remote())
-    return differs([path.read_text() for path in paths], ["xy", "xy"])
+
+    with open(large := Path(DIR, "large"), "wb") as file:
+        file.truncate(65 << 20)
+    table = ray.remote(Table).remote(large)
+    inserted = [table.insert.remote(), table.insert.remote(0, stalls=True)]
+    until(lambda: os.path.lexists(f"{large}.stalled"))
+    add_row(journal := Path(f"{large}.wal"))
+    os.kill(int(os.readlink(f"{large}.stalled")), signal.SIGKILL)
+    answer(inserted[1])
+    return differs([path.read_text() for path in (*paths, journal)], ["xy"] * 3)
 
 
 run(main)

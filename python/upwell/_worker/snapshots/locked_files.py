@@ -192,7 +192,7 @@ class LockedFiles:
         self._journals: set[str] = set()
         """Those that there were not, and that an unanswered call may therefore have begun."""
         self._tenures: dict[str, int] = {}
-        """Of the claims on those that a recovery would put back."""
+        """Of the claims on those that it keeps to itself. Even a large one's journal is put back."""
         self.also_claimed: list[str] = []
         self._held: dict[str, File] = {}
         """Those of them that it still had locked, when that was last asked."""
@@ -298,7 +298,7 @@ class LockedFiles:
 
 
 def _claimable(files: list[File]) -> list[File]:
-    return [it for it in files if it.is_carried and it.is_updated and it.locks]
+    return [it for it in files if it.is_owned and it.is_updated and it.locks]
 
 
 def hide_map(file: File) -> bool:
@@ -318,6 +318,8 @@ def _reclaim(path: str, descriptor: int, tenure: int, saved: Mapping[str, bytes 
     def is_as_saved(part: str) -> bool:
         if not os.path.exists(part):
             return not saved.get(part)
+        if os.path.getsize(part) != len(saved.get(part) or b""):
+            return False
         with io.FileIO(descriptor, closefd=False) if part == path else io.FileIO(part) as file:
             file.seek(0)
             return os.path.samestat(os.fstat(file.fileno()), os.stat(part)) and file.read() == (saved.get(part) or b"")
