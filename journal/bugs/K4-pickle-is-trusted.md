@@ -37,6 +37,16 @@ Six of the fifty-two were still wrong. Five are now right: a pickle holds what t
 `share_memory_`. The test is `pickled_actor_loses_an_exit_hook.py`. An actor whose exit hook cannot be pickled now has no pickle. One that restores itself by hooks must set its cleanups again, since an old one could close
 a descriptor that is no longer its own.
 
+## Fewer pickles
+
+An actor with a writable map of over 8 MB, and no pickle, had no checkpoint at all, and died when its replay read its own later writes. It now has an image with each reply, which holds the map
+(`actor_with_a_map_has_no_checkpoint.py`). That costs a tenth of a second or more for each call, so one that can be pickled still is. Such an actor waits for the map's file if it dies in the call that renames it,
+or after removing it while it is mapped.
+
+Images for actors with small maps were built too, and undone. They need none with a reply, but an image needs the file at its path, so an actor that had come back by a replay now waited for ever.
+
+A database in WAL mode was not tried. A restored connection would trust an index that other processes share, and that the last of them removes, so it could damage what they had written.
+
 ## Still open
 
 An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7. The sixth uses `is` on a string: `pickled_actor_loses_a_strings_identity.py`. To cure that, the pickler would have to look up every

@@ -242,6 +242,8 @@ class Worker:
                 is_due = actor.is_due_for_gpu(run)
             if actor.watch is not None and not is_due:
                 is_due = actor.watch.is_due()
+            if actor.has_maps_in_images and not is_due:
+                is_due = actor.has_images_with_replies() and self.snapshots.open_files.have_maps_outrun_image()
             locked = self.snapshots.locked_files
             if locked.files and not is_due:
                 is_due = (locked.has_changed() or locked.has_let_go()) and actor.has_images_with_replies()

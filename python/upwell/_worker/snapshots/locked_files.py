@@ -107,7 +107,7 @@ class File(NamedTuple):
 
     def is_still_locked(self) -> bool:
         with contextlib.suppress(OSError):
-            return os.path.samestat(os.fstat(self.descriptor), self.status) and _locks_of(self.descriptor) == self.locks
+            return os.path.samestat(os.fstat(self.descriptor), self.status) and locks_of(self.descriptor) == self.locks
         return False
 
 
@@ -131,7 +131,7 @@ def is_database(descriptor: int) -> bool:
     return False
 
 
-def _locks_of(descriptor: int) -> list[Lock]:
+def locks_of(descriptor: int) -> list[Lock]:
     with io.FileIO(f"/proc/self/fdinfo/{descriptor}") as about:
         return [
             Lock(kind, mode == b"WRITE", int(start), 0 if end == b"EOF" else int(end) + 1 - int(start))
@@ -147,7 +147,7 @@ def _unrecorded_files() -> list[File]:
             if descriptor > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink and not handles.find(descriptor):
                 path, flags = os.readlink(f"/proc/self/fd/{descriptor}"), fcntl.fcntl(descriptor, fcntl.F_GETFL)
                 position, is_inheritable = os.lseek(descriptor, 0, os.SEEK_CUR), os.get_inheritable(descriptor)
-                files.append(File(descriptor, path, status, flags, position, is_inheritable, _locks_of(descriptor)))
+                files.append(File(descriptor, path, status, flags, position, is_inheritable, locks_of(descriptor)))
     databases = [it.path for it in files if it.is_updated and is_database(it.descriptor)]
     recorded = {*maps.paths, *with_journals(databases)}
     return [it for it in files if it.path not in recorded]

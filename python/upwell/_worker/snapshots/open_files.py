@@ -2,6 +2,7 @@
 
 A restored process would find its own later writes in such a file. That does no harm if what it reads there is recorded,
 as it is through a `Handle`. And a file that has no path ends with its process, so it can travel in memory.
+A writable map is held only for an actor that has an image with each reply.
 """
 
 from __future__ import annotations
@@ -11,15 +12,22 @@ import contextlib
 import fcntl
 import io
 import os
+import re
 import stat
 from typing import NamedTuple
 
 from upwell import _script_files
-from upwell._worker.inputs import handles
+from upwell._process import process, thread
+from upwell._recording import unrecorded
+from upwell._worker.inputs import handles, maps, native_reads
 from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, is_database
 
 _IN_MEMORY = "/memfd:"
+_WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ (\S+ \d+) +(.*)$", re.MULTILINE)
+
+_mapped_files: set[bytes] = set()
+"""Each by its device and inode, since it may be renamed."""
 
 
 class _File(NamedTuple):
@@ -31,12 +39,32 @@ class _File(NamedTuple):
     is_inheritable: bool
 
 
-def unheld() -> str | None:
+def unheld(*, but_for_maps: bool) -> str | None:
     """The path of one that no image can hold, such as a writable map's. A transaction's files are soon free."""
     named = (it for it in _sort()[1] if it.status.st_nlink and not it.path.endswith("-journal"))
-    paths = [it.path for it in named if not is_database(it.descriptor)]
+    mapped = _writable_maps() if but_for_maps else {}
+    paths = [it.path for it in named if not is_database(it.descriptor) and it.path not in mapped]
     locked = {it.path for it in locked_files.holdable(is_at_reply=True)} if paths else ()
     return next((path for path in paths if path not in locked), None)
+
+
+def has_large_map() -> bool:
+    """A replay would find its own writes there."""
+    return max(_writable_maps().values(), default=0) > maps.MAX_BYTES
+
+
+def _writable_maps() -> dict[str, int]:
+    """Python's, each with its size."""
+    found: dict[str, int] = {}
+    with io.FileIO("/proc/self/maps") as table:
+        regions = _WRITABLE_MAP.findall(table.readall())
+    _mapped_files.intersection_update(file for _, _, file, _ in regions)
+    for start, end, file, name in regions:
+        if ((path := os.fsdecode(name)) in maps.paths or file in _mapped_files) and os.path.exists(path):
+            maps.paths.add(path)
+            _mapped_files.add(file)
+            found[path] = max(found.get(path, 0), int(end, 16) - int(start, 16))
+    return found
 
 
 def _sort() -> tuple[list[_File], list[_File]]:
@@ -75,10 +103,21 @@ class OpenFiles:
     def __init__(self) -> None:
         self.paths: list[str] = []
         """Of those that the last image needs in place."""
+        self.maps: dict[str, int] = {}
+        """The writable ones that the last image has. It holds none in the middle of a call."""
         self._saved: list[tuple[_File, handles.Handle | None, bytes]] = []
 
+    def have_maps_outrun_image(self) -> bool:
+        """Whether a replay from it could find its own writes in a large one, or miss a file that it needs."""
+        with unrecorded(), native_reads.unseen():
+            return has_large_map() or not self.maps.keys() <= _writable_maps().keys()
+
     def before_snapshot(self) -> list[int]:
-        self._saved = [(it, handles.find(it.descriptor), _secure(it)) for it in _sort()[0]]
+        actor, (held, others) = process.actor, _sort()
+        holds_maps = actor and actor.has_maps_in_images and (thread.run is None or actor.is_replying)
+        self.maps = _writable_maps() if holds_maps and actor and actor.background is None else {}
+        held += [it for it in others if it.path in self.maps and not locked_files.locks_of(it.descriptor)]
+        self._saved = [(it, handles.find(it.descriptor), _secure(it)) for it in held]
         self.paths = [it.path for it, _, _ in self._saved if it.status.st_nlink]
         return [it.descriptor for it, _, _ in self._saved]
 

@@ -72,7 +72,9 @@ class SharedFiles:
         groups: list[list[_Copy]] = []
         for path, kind in reversed(list(self._closed.items())):
             copy, room_bytes = None, MAX_CARRIED_BYTES - sum(it.status.st_size for (it,) in groups)
-            if path not in opened and len(groups) < _MAX_CLOSED_FILES:
+            if path in opened:  # It may yet be closed in this call.
+                continue
+            if len(groups) < _MAX_CLOSED_FILES:
                 with contextlib.suppress(OSError), io.FileIO(path) as file:
                     copy = self._copy_if_idle(path, file.fileno(), kind, room_bytes)
             groups.append([copy]) if copy else self._closed.pop(path)

@@ -74,9 +74,9 @@ class Snapshotter:
         self._made = 0
         """How many IDs the process had made when its history was last cut."""
         self._streams = _standard_streams()
-        self._open_files = OpenFiles()
+        self.open_files = OpenFiles()
         self.locked_files = LockedFiles()
-        process.snapshot_hooks += self._open_files, SharedFiles(self.locked_files), self.locked_files
+        process.snapshot_hooks += self.open_files, SharedFiles(self.locked_files), self.locked_files
         process.snapshot_hooks += Limits(), Pools(), OwnProcess()
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
@@ -298,7 +298,7 @@ class Snapshotter:
                 _await_image(outcome[0])
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=bool(actor and actor.is_replying))
             resources = process.actor.resources if process.actor else run.resources if run else {}
-            needs = Needs(resources, made.by_this_job() + self._open_files.paths + self.locked_files.needed_in_place())
+            needs = Needs(resources, made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place())
             work = self._writing, *outcome, _header(subject), needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
         self._pace.restart()
@@ -327,7 +327,7 @@ class Snapshotter:
                     inherit_fds=[it for it in streams if it in left or streams[it] == self._streams.get(it)],
                     leave_fds=[it for it in (*left, *holdings.descriptors, *_gauges()) if it not in streams],
                     locked_fds=[it.descriptor for it in self.locked_files.files],
-                    updated_files=self.locked_files.reopened(),
+                    updated_files=[*self.locked_files.reopened(), *self.open_files.maps],
                     leave_mappings=_STORE_MAPPINGS,
                     copy_ranges=holdings.ranges,
                 )
