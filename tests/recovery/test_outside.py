@@ -788,6 +788,27 @@ def test_a_conversation_that_was_closed_is_not_sent_again(testbed):
     assert len(orders) == len(set(orders)) == 5
 
 
+@pytest.mark.parametrize("wants_answer", [False, True])
+def test_a_datagram_is_sent_again_only_by_a_replay_that_waits_for_an_answer(testbed, wants_answer):
+    class Echo(socketserver.BaseRequestHandler):
+        def handle(self):
+            heard.append(self.request[0])
+            self.request[1].sendto(self.request[0], self.client_address)
+
+    def work():
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            counts = [sender.sendto(b"a", address), sender.connect(address), sender.send(b"bc")]
+            return counts, wants_answer and sender.recv(9)
+
+    heard, server = [], socketserver.UDPServer(("127.0.0.1", 0), Echo)
+    address = server.server_address
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    assert once(testbed, work) == ([1, None, 2], wants_answer and b"a")
+    with socket.socket(type=socket.SOCK_DGRAM) as last:
+        last.sendto(b"end", address), last.recv(9)
+    assert heard == [b"a", b"bc"] * (1 + wants_answer) + [b"end"]
+
+
 def test_a_replay_enters_a_folder_that_it_has_removed_since(testbed, folder):
     def work():
         before = os.getcwd()

@@ -23,9 +23,8 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._native import Recorder
-from upwell._process import process
 from upwell._recording import replayed, site_of
-from upwell._worker.inputs import branches, entropy, outside, responses, sites
+from upwell._worker.inputs import branches, datagrams, entropy, outside, responses, sites
 from upwell._worker.inputs.outside import Request
 from upwell._worker.overlap.spawning import here
 
@@ -274,11 +273,7 @@ def _connect_inner(outer: _Conversation | None, sock: Any, address: Any) -> None
 def may_die_too(host: str) -> bool:
     """Whether the other end may be this process, or its child. That is started again, and must be sent the same."""
     is_server = any(_raw.fileno(it) >= 0 for it in list(_listeners))
-    return is_server or (_forker is not None and _forker == _job()) or responses.may_be_helper(host)
-
-
-def _job() -> bytes | None:
-    return process.actor.id if process.actor else branch.step if (branch := Recorder.branch()) else None
+    return is_server or (_forker is not None and _forker == datagrams.job_name()) or responses.may_be_helper(host)
 
 
 def _new_site() -> int:
@@ -306,10 +301,12 @@ def follow(cls: Any) -> None:
         return it.send(self, "send", b"".join(buffers)) if it else _raw.sendmsg(self, buffers, *args)
 
     def recv(self: Any, size_bytes: int, flags: int = 0, /) -> bytes:
+        datagrams.note_listening(self)
         it = _of(self, is_followed=not flags & ~_socket.MSG_WAITALL)
         return it.receive(self, size_bytes, flags) if it else _raw.recv(self, size_bytes, flags)
 
     def recv_into(self: Any, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+        datagrams.note_listening(self)
         if id(self) not in _open or not 0 <= nbytes <= (size_bytes := len(bytes_of(buffer))):
             return _raw.recv_into(self, buffer, nbytes, flags)
         io.BytesIO().readinto(buffer)  # It raises, before anything is taken, if that cannot be written to.
@@ -320,6 +317,8 @@ def follow(cls: Any) -> None:
 
     def unfollowed(name: str, real: Any) -> Any:
         def use(self: Any, *args: Any, **keywords: Any) -> Any:
+            if name != "sendto":
+                datagrams.note_listening(self)
             if id(self) in _open:  # asyncio only waits on its number.
                 _of(self, is_followed=name == "fileno" and sys._getframe(1).f_globals.get("__package__") == "asyncio")
             return real(self, *args, **keywords)
@@ -347,6 +346,7 @@ def follow(cls: Any) -> None:
     methods |= {name: sending(name) for name in ("send", "sendall")}
     methods |= {name: addressing(name) for name in ("getpeername", "getsockname")}
     methods |= {name: unfollowed(name, getattr(cls, name)) for name in _UNFOLLOWED}
+    methods |= {name: datagrams.sending(methods[name], may_die_too) for name in ("send", "sendall", "sendto")}
     methods |= {name: closing(getattr(cls, name)) for name in ("_real_close", "__del__")}
     for name, method in methods.items():
         sites.replace(cls, name, method)
@@ -356,4 +356,4 @@ def follow(cls: Any) -> None:
 def _note_fork() -> None:
     global _forker
     if Recorder.is_recording():
-        _forker = _job()
+        _forker = datagrams.job_name()

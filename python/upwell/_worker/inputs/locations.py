@@ -12,7 +12,7 @@ from typing import Any
 from upwell._native import Recorder
 from upwell._recording import locate, told
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import outside, sites, sockets
+from upwell._worker.inputs import datagrams, outside, sites, sockets
 
 _SOURCES = {"os": ("getpid", "getppid"), "socket": ("gethostname", "getfqdn"), "platform": ("node",)}
 _SCHEDULING = "getaffinity setaffinity getparam setparam getscheduler setscheduler rr_get_interval"
@@ -139,6 +139,7 @@ def _translate_bound_host() -> None:
         path = os.fsdecode(address) if self.family == socket.AF_UNIX and isinstance(address, str | bytes) else ""
         if path and path[0] != "\0" and (asker := outside.asker()):
             sockets.clear_for(asker[0], path)
+        datagrams.note_listening(self)
         real(self, address)
 
     sites.replace(socket.socket, "bind", bind)

@@ -12,7 +12,7 @@ from upwell._worker.inputs import outside, questions
 
 _WAYS = {
     "ctypes:CDLL": "__getitem__",
-    "socket:socket": "connect_ex accept sendto sendmsg",
+    "socket:socket": "connect_ex accept sendmsg",
     "multiprocessing.shared_memory:SharedMemory": "close",
 }
 """Until shared memory is closed, it is an open file."""
