@@ -10,4 +10,4 @@ It enters the folder that the first attempt came to, wherever a link leads by no
 
 **Tests.** `test_a_replay_enters_a_folder_that_it_has_removed_since` and the next.
 
-**Cost.** The empty folder stays if it was another that removed it.
+**Cost.** The empty folder is there while the replay is in it ([F75](F75-entered-folder-came-back.md)).

@@ -824,6 +824,18 @@ def test_a_replay_enters_a_folder_that_it_has_removed_since(testbed, folder):
     assert not (folder / "job").exists()
 
 
+def test_a_folder_that_a_replay_has_put_back_goes_though_a_command_had_removed_it(testbed, folder):
+    def work():
+        before = os.getcwd()
+        os.chdir(folder / "job" / "case")
+        os.chdir(before)
+        return subprocess.call(["rm", "-r", folder / "job"])
+
+    (folder / "job" / "case").mkdir(parents=True)
+    assert once(testbed, work) == 0
+    assert os.listdir(folder) == []
+
+
 def test_a_replay_enters_the_folder_that_a_link_led_to_and_moves_along_with_it(testbed, folder):
     def publish(version):
         (folder / "draft").mkdir()

@@ -39,6 +39,9 @@ _OF_THE_SECOND = *_MOVERS, *_SAVERS, "symlink", "link", "copy", "copy2", "copyfi
 _SECOND_KEYWORDS = "dst", "target", "f", "filename", "where", "dest", "path"
 _FIRST_KEYWORDS = "path", "name", "src"
 
+_entered: set[str] = set()
+"""The folders that a replay has put back only to be in them."""
+
 
 class _Intent(NamedTuple):
     """What the change found."""
@@ -73,17 +76,29 @@ def _entering(real: Any, name: str) -> Any:
             _enter_again(request.outcome())  # A link may lead elsewhere by now.
         else:
             request.carry_out(lambda: enter(path, folder))
+        _take_away_those_left()
 
     return chdir
 
 
 def _enter_again(folder: str) -> None:
-    """The step may have removed or moved it since. It is put back until the replay comes to that."""
+    """The step may have removed or moved it since. It is put back until the replay comes to that, or leaves it."""
     with unrecorded():
-        if not disks.is_guarded and (absent := disks.absent(folder)):
+        if absent := [] if disks.is_guarded else disks.absent(folder):
             os.makedirs(absent[-1], exist_ok=True)
             disks.note_put_back(absent)
         os.chdir(folder)
+        _entered.update(absent)
+
+
+def _take_away_those_left() -> None:
+    """It may have been a command or another task that removed them, so no logged removal need follow."""
+    if _entered:
+        with unrecorded(), contextlib.suppress(OSError):
+            here = os.getcwd() + os.sep
+            left = {folder for folder in _entered.copy() if not here.startswith(folder + os.sep)}
+            _entered.difference_update(left)
+            disks.take_away_empty(left)
 
 
 def _follow_move(source: str, target: str) -> None:

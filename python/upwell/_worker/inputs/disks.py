@@ -208,3 +208,11 @@ def take_away(path: str) -> None:
         for each in sorted(within, reverse=True):
             with contextlib.suppress(OSError):
                 os.rmdir(each) if _is_folder(each) else os.remove(each)
+
+
+def take_away_empty(folders: set[str]) -> None:
+    """Of those that were put back."""
+    for folder in sorted(folders & _put_back, reverse=True):
+        with contextlib.suppress(OSError):
+            os.rmdir(folder)
+            _put_back.discard(folder)
