@@ -10,8 +10,10 @@ import importlib.util
 import itertools
 import json
 import multiprocessing
+import multiprocessing.pool
 import os
 import pathlib
+import queue
 import random
 import runpy
 import shutil
@@ -26,6 +28,7 @@ import tempfile
 import threading
 import time
 import urllib.request
+import uuid
 import zipfile
 
 import numpy as np
@@ -73,6 +76,10 @@ def write_an_array(path):
         np.save(file, np.ones(1000))
 
 
+def write_a_bare_array(path):
+    np.arange(3).tofile(path)
+
+
 def unpack(path):
     with tempfile.TemporaryDirectory() as scratch:
         pathlib.Path(scratch, "member").write_text("first")
@@ -101,6 +108,7 @@ CHANGES = (
     write_by_rename,
     write_an_archive,
     write_an_array,
+    write_a_bare_array,
     unpack,
     write_by_a_child,
     write_and_stream,
@@ -865,6 +873,137 @@ def test_a_replay_imports_what_its_step_wrote_and_misses_what_it_missed(testbed,
         return found
 
     assert once(testbed, work) == [1, 20, 300]
+
+
+def test_a_replay_imports_by_name_a_module_that_has_gone(testbed, folder):
+    def work():
+        sys.path.append(str(folder))
+        return importlib.import_module("candidate").GAIN
+
+    (folder / "candidate.py").write_text("GAIN = 3")
+    assert once(testbed, work, (folder / "candidate.py").unlink) == 3
+
+
+def test_what_an_import_reads_takes_the_place_of_nothing_that_its_step_reads(testbed, folder):
+    def work():
+        sys.path.append(str(folder))
+        with upwell.unrecorded():
+            if not (folder / "has_run").exists():  # As in a worker that has it from an earlier task.
+                __import__("stamps")
+                (folder / "has_run").touch()
+        import stamps
+
+        return stamps.stamp(), stamps.stamp()
+
+    source = "import random, time\ndef stamp():\n    return time.time_ns(), random.random()\nbegan = stamp()"
+    (folder / "stamps.py").write_text(source)
+    once(testbed, work)
+
+
+def test_a_replay_is_told_the_same_load_and_hardware_address(testbed):
+    def work():
+        import psutil
+
+        with upwell.unrecorded():  # As an earlier task would have left them, on another machine each time.
+            psutil.cpu_times_percent()
+            uuid._node = os.getpid()
+        time.sleep(0.2)
+        return tuple(psutil.cpu_times_percent()), uuid.uuid1()
+
+    once(testbed, work)
+
+
+def test_an_array_is_appended_once_though_its_file_was_still_open(testbed, folder):
+    def program(sink):
+        with open(folder / "angles", "ab") as file:
+            np.arange(3).tofile(file)
+            np.save(file, np.arange(2))
+            with upwell.unrecorded():
+                (folder / "written").touch()
+                while not (folder / "go").exists():
+                    time.sleep(0.02)
+
+    sink = Sink.remote()
+    ref = interrupted.remote(sink, program)
+    until((folder / "written").exists)
+    testbed.kill_node_of("interrupted")
+    (folder / "go").touch()
+    sink.open.remote()
+    upwell.get(ref)
+    with open(folder / "angles", "rb") as file:
+        assert (np.fromfile(file, int, 3).tolist(), np.load(file).tolist(), file.read()) == ([0, 1, 2], [0, 1], b"")
+
+
+def test_a_replay_finds_work_unfinished_for_as_long_as_it_was(testbed):
+    def polls_until(is_over):
+        return next(count for count in itertools.count() if is_over())
+
+    def has_result(get, late):
+        with contextlib.suppress(late):
+            return get(0.01) is None
+
+    def work():
+        def nap():  # A replay has nothing to wait for.
+            upwell.get(upwell.remote(num_cpus=0)(lambda: time.sleep(0.2)).remote())
+
+        event, counts = threading.Event(), []
+        threading.Thread(target=lambda: (nap(), event.set())).start()
+        counts.append(polls_until(lambda: event.wait(0.01)))
+        (thread := threading.Thread(target=nap)).start()
+        counts.append(polls_until(lambda: thread.join(0.01) or not thread.is_alive()))
+        with concurrent.futures.ThreadPoolExecutor() as executor, multiprocessing.pool.ThreadPool(1) as pool:
+            future = executor.submit(nap)
+            counts.append(polls_until(lambda: has_result(future.result, concurrent.futures.TimeoutError)))
+            result = pool.apply_async(nap)
+            counts.append(polls_until(lambda: has_result(result.get, multiprocessing.TimeoutError)))
+        return counts
+
+    assert all(once(testbed, work))
+
+
+def test_a_replay_keeps_a_handshake_by_events_that_are_used_again(testbed, folder):
+    def work():
+        ask, done, stop, served, seen = threading.Event(), threading.Event(), threading.Event(), [], []
+
+        def serve():
+            while not stop.is_set():
+                if ask.wait(0.01):
+                    ask.clear()
+                    served.append(None)
+                    done.set()
+
+        threading.Thread(target=serve).start()
+        for _ in range(4):
+            upwell.get(upwell.remote(num_cpus=0)(lambda: None).remote())
+            with upwell.unrecorded():
+                time.sleep(0.2 * (folder / "is_slow").exists())
+            ask.set()
+            done.wait(30)
+            done.clear()
+            seen.append(len(served))
+        stop.set()
+        return seen
+
+    assert once(testbed, work, (folder / "is_slow").touch) == [1, 2, 3, 4]
+
+
+def test_a_tasks_threads_take_locks_and_fill_queues_in_the_same_order_again(testbed):
+    def work():
+        lock, batch, queues = threading.Lock(), [], [queue.SimpleQueue(), queue.LifoQueue()]
+
+        def fetch(number):
+            upwell.get(upwell.remote(num_cpus=0)(lambda: time.sleep(0.1 * (4 - number))).remote())
+            queues[0].put(number)
+            queues[1].put(number)
+            with lock:
+                batch.append(number)
+
+        with concurrent.futures.ThreadPoolExecutor(4) as executor:
+            executor.map(fetch, range(4))
+            taken = [each.get() for each in reversed(queues) for _ in range(4)]
+        return batch, taken
+
+    once(testbed, work)
 
 
 def test_a_command_is_given_a_folder_that_is_named_after_an_earlier_pid(testbed, folder):

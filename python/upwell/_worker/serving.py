@@ -29,7 +29,7 @@ from upwell._recording import told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, noise, randomness
 from upwell._worker.actors import HostedActor
-from upwell._worker.inputs import made, maps
+from upwell._worker.inputs import made, maps, queues
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -79,6 +79,7 @@ class Worker:
                 # A cancellation has come just before a task's own code, or just after.
                 thread.run = thread.attachment = thread.classes_named = None
                 randomness.end_task()
+                queues.end_task()
                 self._performer.withdraw()
 
     def _obey(self) -> NoReturn:
@@ -256,6 +257,7 @@ class Worker:
             randomness.end_task()
             _take_noise()
             Noise.take_written()
+            queues.end_task()
             if self.snapshots.is_in_use:
                 self.snapshots.end_task(run)
             told.clear()

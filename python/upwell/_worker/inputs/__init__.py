@@ -17,6 +17,7 @@ from upwell._worker.inputs import (
     gauges,
     hashes,
     http_clients,
+    importing,
     locations,
     native_files,
     numpy_clock,
@@ -37,6 +38,7 @@ def install() -> None:
     for source in clocks, entropy, gauges, branches, completions, queues, *outside, locations, thread_names:
         source.install()
     sources.install()
+    importing.install()
     numpy_clock.install()
     hashes.install()
 

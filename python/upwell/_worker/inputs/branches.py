@@ -16,7 +16,7 @@ from upwell._native import Recorder
 from upwell._process import process
 from upwell._recording import site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import sites
+from upwell._worker.inputs import locks, sites
 
 if TYPE_CHECKING:
     from upwell._native import Branch
@@ -54,6 +54,7 @@ def _follow_threads() -> None:
     def starting(self: threading.Thread) -> None:
         if not self.name.startswith("upwell") and (branch := start("thread", shares_work=True)):
             branches[id(self)] = branch
+            locks.begin(sys._getframe(1))
         try:
             real_start(self)
         finally:
@@ -73,6 +74,7 @@ def _follow_executors(module: Any) -> None:
     def submit(self: Any, function: Any, /, *args: Any, **keywords: Any) -> Any:
         if not (branch := start("work")):
             return real(self, function, *args, **keywords)
+        locks.begin(sys._getframe(1))
         future = real(self, run_as, branch, function, *args, **keywords)
         future.upwell_rank = branch.id
         return future

@@ -10,6 +10,7 @@ import contextlib
 import functools
 import os
 import shutil
+import time
 from typing import Any, NamedTuple
 
 from upwell._process import attached, thread
@@ -22,10 +23,13 @@ _CHANGES = {
     "shutil": "rmtree move copy copy2 copyfile copytree",
     "pathlib:Path": "mkdir touch unlink rmdir rename replace symlink_to hardlink_to chmod",
     "torch": "save",
+    "torch.export": "save",
     "safetensors.torch": "save_file",
     "safetensors.numpy": "save_file",
     "pandas:DataFrame": "to_parquet",
-    "pyarrow.parquet": "write_table",
+    "pyarrow.csv": "write_csv",
+    "pyarrow.dataset": "write_dataset",
+    "pyarrow.parquet": "write_table write_to_dataset",
     "pyarrow.feather": "write_feather",
 }
 """The last write by way of native code."""
@@ -33,11 +37,16 @@ _REMOVERS = "remove", "unlink", "rmdir", "rmtree"
 _MOVERS = "rename", "replace", "move"
 _MAKERS = "mkdir", "makedirs", "symlink_to", "hardlink_to", "mkfifo", "touch", "symlink", "link", "copytree"
 """Each fails if what it makes is there already."""
-_SAVERS = "save", "save_file", "write_table", "write_feather", "to_parquet"
+_SAVERS: tuple[str, ...] = "save", "save_file", "write_table", "write_feather", "to_parquet", "write_csv"
+_SAVERS += "write_dataset", "write_to_dataset"
+_CALLBACKS = "file_visitor", "metadata_collector"
+"""A saver that is given one, or a stream of batches, does more than change files, so it cannot be left out."""
 _WRITERS = *_SAVERS, "copy", "copy2", "copyfile", "copytree", "move", "truncate"
 _OF_THE_SECOND = *_MOVERS, *_SAVERS, "symlink", "link", "copy", "copy2", "copyfile", "copytree"
-_SECOND_KEYWORDS = "dst", "target", "f", "filename", "where", "dest", "path"
+_SECOND_KEYWORDS = "dst", "target", "f", "filename", "where", "dest", "path", "root_path", "base_dir", "output_file"
 _FIRST_KEYWORDS = "path", "name", "src"
+_SKEW_S = 60
+"""Between this machine's clock and a file server's."""
 
 _entered: set[str] = set()
 """The folders that a replay has put back only to be in them."""
@@ -121,6 +130,8 @@ def _changing(real: Any, name: str) -> Any:
             made.note(path)
         if not path or not questions.is_logged(path, asker[1], is_change=True):
             return real(*args, **keywords)
+        if any(keywords.get(key) is not None for key in _CALLBACKS) or _is_stream(name, args, keywords):
+            return real(*args, **keywords)
         if name in _SAVERS:  # What is saved has no short description.
             site = questions.site_for(asker[0], name, path, (), {})
         else:
@@ -129,6 +140,10 @@ def _changing(real: Any, name: str) -> Any:
         return _Change(name, functools.partial(real, *args, **keywords), path, source).make(site)
 
     return call
+
+
+def _is_stream(name: str, args: tuple[Any, ...], keywords: dict[str, Any]) -> bool:
+    return name == "write_dataset" and not hasattr(args[0] if args else keywords.get("data"), "num_rows")
 
 
 class _Change:
@@ -175,22 +190,25 @@ class _Change:
             request.begin(intent)
 
         def change() -> _Done:
+            since_s = 0 if was_begun else time.time() - _SKEW_S
             value = self._resume(request.intent) if was_begun else self._act()
             if not is_idle:
-                self._sync(value)
+                self._sync(value, since_s)
             is_new = request.intent and request.intent.is_possible and (is_folder or self._name in _WRITERS)
             token = site_of(entropy.real_urandom(8)) if is_new and not self._is_move else 0
             return _Done(value, disks.disk_of(self._path), token)
 
         return request.carry_out(change)  # type: ignore[no-any-return]
 
-    def _sync(self, value: Any) -> None:
+    def _sync(self, value: Any, since_s: float) -> None:
         if self._name in _WRITERS:
             target = outside.path_of(value) or self._path
             disks.sync(target)
-            for folder, _, names in os.walk(target) if self._name == "copytree" else ():
-                for name in names:
-                    disks.sync(os.path.join(folder, name))
+            for folder, _, names in os.walk(target) if self._name in ("copytree", *_SAVERS) else ():
+                for path in (folder, *(os.path.join(folder, name) for name in names)):
+                    with contextlib.suppress(OSError):
+                        if os.lstat(path).st_ctime >= since_s:
+                            disks.sync(path)
         disks.sync(os.path.dirname(self._path.rstrip(os.sep)))
 
     def _resume(self, intent: _Intent) -> Any:

@@ -23,6 +23,7 @@ def install() -> None:
     when_imported("asyncio", _record_asyncio)
     when_imported("asyncio", _record_deadlines)
     when_imported("multiprocessing.pool", _record_pools)
+    when_imported("multiprocessing.pool", _record_results)
 
 
 class _OrderedSet(set[Any]):
@@ -106,6 +107,24 @@ def _record_futures(module: Any) -> None:
                 self.exception()
         return is_done
 
+    def within_limit(real: Any) -> Any:
+        def outcome(self: Any, timeout: float | None = None) -> Any:
+            frame = None if timeout is None else sites.caller()
+            while frame and frame.f_globals is vars(module._base):  # It is an executor's `map`.
+                frame = frame.f_back
+            if not (site := _site(frame, "outcome")):
+                return real(self, timeout)
+            with contextlib.suppress(module.TimeoutError, module.CancelledError):
+                real_exception(self, timeout)
+            if not Recorder.decide(site, real_done(self)):
+                raise module.TimeoutError
+            return real(self)
+
+        return outcome
+
+    real_exception = module.Future.exception
+    for name in "result", "exception":
+        sites.replace(module.Future, name, within_limit(getattr(module.Future, name)))
     sites.replace(module.Future, "done", done)
     module.wait = sites.replace(module._base, "wait", wait)
     module.as_completed = sites.replace(module._base, "as_completed", as_completed)
@@ -144,6 +163,24 @@ def _record_pools(module: Any) -> None:
 
     for name, method in ("__init__", begin), ("_set", arrive), ("next", take), ("__next__", take):
         sites.replace(module.IMapUnorderedIterator, name, method)
+
+
+def _record_results(module: Any) -> None:
+    """`get` and `successful` ask `ready`. No pool's thread takes turns, so this goes for an actor's threads too."""
+    real = module.ApplyResult.ready
+
+    def ready(self: Any) -> bool:
+        frame, is_ready = sites.caller(), real(self)
+        asker = frame.f_back if frame and frame.f_code.co_name in ("get", "successful") else frame
+        if frame and sites.is_by(frame, Author.STANDARD_LIBRARY):
+            frame = None if frame.f_locals.get("timeout", 0) is None else asker
+        if not frame or sites.is_by(frame, Author.STANDARD_LIBRARY, Author.ENGINE):
+            return bool(is_ready)
+        if was_ready := Recorder.decide(sites.at(frame, "ready"), is_ready):
+            self.wait()
+        return was_ready
+
+    sites.replace(module.ApplyResult, "ready", ready)
 
 
 def _record_deadlines(asyncio: Any) -> None:

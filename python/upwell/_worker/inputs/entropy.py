@@ -94,3 +94,5 @@ def _record_openssl(ssl: Any) -> None:
 def _without_libuuid(uuid: Any) -> None:
     """`uuid1` then takes its time and its random part from what is recorded."""
     uuid._generate_time_safe = None
+    # With no network card it would draw from the step's stream, but only in a worker that has not done so before.
+    uuid._random_getnode = lambda: int.from_bytes(real_urandom(6), "big") | 1 << 40

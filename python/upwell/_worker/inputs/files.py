@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import builtins
 import contextlib
+import ctypes
 import errno
 import fcntl
 import functools
+import gc
 import io
 import itertools
 import os
@@ -45,6 +47,7 @@ _USES = {
 _NOT_FOR_CONTENTS = os.O_DIRECTORY | os.O_PATH | os.O_DIRECT
 """`O_TMPFILE` has the first too. Such a file ends with its process, so a replay makes another."""
 _TALLYING = os.O_APPEND | os.O_RDWR
+_PIECE_BYTES = 64 << 20
 
 _real_open = builtins.open
 
@@ -71,6 +74,7 @@ def install() -> None:
     questions.install()
     changes.install()
     when_imported("tempfile", _record_temporary_files)
+    when_imported("numpy", _record_array_writes)
     for module, alias in ("bz2", "_builtin_open"), ("tarfile", "bltn_open"):
         if module in sys.modules:  # It has kept the real one.
             setattr(sys.modules[module], alias, builtins.open)
@@ -117,7 +121,7 @@ def _open_object(
     if type(file) is str and file.startswith("/proc/"):
         file = locations.present_path(file)
     if opener is None and (asker := outside.asker()):
-        opener = functools.partial(_open_descriptor, *asker)
+        opener = functools.partial(open_descriptor, *asker)
     if buffering == -1 and (opener or handles.find(file)):  # Otherwise it follows the file system.
         buffering = io.DEFAULT_BUFFER_SIZE
     opened = _real_open(file, mode, buffering, encoding, errors, newline, closefd, opener)
@@ -131,7 +135,7 @@ def _open_object(
 
 def _open_bare(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
     if dir_fd is None and (asker := outside.asker()):
-        descriptor = _open_descriptor(*asker, path, flags, mode)
+        descriptor = open_descriptor(*asker, path, flags, mode)
         if handle := handles.find(descriptor):
             handle.is_trace = bool(flags & os.O_APPEND)
             handle.fileno(is_kept=True)
@@ -144,7 +148,7 @@ def _open_bare(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None =
 
 def past_contents(frame: FrameType, author: Author, path: str) -> bytes | None:
     """Records a file that native code is about to read. Returns what it held the first time, if that has changed."""
-    descriptor = _open_descriptor(frame, author, path, os.O_RDONLY | os.O_NONBLOCK)
+    descriptor = open_descriptor(frame, author, path, os.O_RDONLY | os.O_NONBLOCK)
     try:
         return handle.past_contents() if (handle := handles.find(descriptor)) else None
     finally:
@@ -156,7 +160,7 @@ def _fresh(descriptor: int) -> int:
     return descriptor
 
 
-def _open_descriptor(frame: FrameType, author: Author, file: Any, flags: int, mode: int = 0o666) -> int:
+def open_descriptor(frame: FrameType, author: Author, file: Any, flags: int, mode: int = 0o666) -> int:
     path, is_change = outside.path_of(file), bool(flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC))
     is_process = path is not None and path.startswith("/proc/") and "/fd/" not in path and not is_change
     if not path or flags & _NOT_FOR_CONTENTS or not (is_process or questions.is_logged(path, author, is_change)):
@@ -226,6 +230,30 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
     handle.is_lost, handle.first_inode = is_lost, first.inode
     handle.begin(first.size_bytes, is_logged=True)
     return descriptor
+
+
+def _record_array_writes(numpy: Any) -> None:
+    """`tofile`, and so `numpy.save`, writes by the file's number. Where that must not be done twice, it is copied."""
+    real = numpy.ndarray.tofile
+
+    @functools.wraps(real)
+    def _write_array(array: Any, /, *args: Any, **keywords: Any) -> None:
+        file: Any = args[0] if args else keywords.get("file")
+        buffered = getattr(file, "buffer", file)
+        handle = getattr(getattr(buffered, "raw", buffered), "handle", None)
+        if not isinstance(handle, Handle) or not handle.logs_writes() or not Recorder.is_recording():
+            return real(array, *args, **keywords)  # type: ignore[no-any-return]
+        keywords.pop("file", None)
+        with io.FileIO(handles.placeholder(), "r+") as copy:
+            real(array, copy, *args[1:], **keywords)
+            copy.seek(0)
+            file.flush()
+            while piece := copy.read(_PIECE_BYTES):
+                buffered.write(piece)
+            file.flush()
+
+    gc.get_referents(vars(numpy.ndarray))[0]["tofile"] = _write_array
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(numpy.ndarray))
 
 
 def _record_temporary_files(tempfile: Any) -> None:

@@ -6,9 +6,9 @@ import functools
 import re
 from typing import Any
 
-from upwell._recording import replayed, site_of
+from upwell._recording import replayed, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import outside, questions, sites
+from upwell._worker.inputs import native_reads, outside, questions, sites
 
 _GAUGES = {
     "os": "times getloadavg statvfs",
@@ -17,6 +17,8 @@ _GAUGES = {
     "sys": "getallocatedblocks",
     "tracemalloc": "get_traced_memory",
     "threading": "active_count",
+    "psutil": "cpu_percent cpu_times_percent",
+    "uuid": "getnode",
 }
 _IN_A_LOG_LINE = re.compile(r"[({](process|thread|threadName|relativeCreated)\b")
 
@@ -39,9 +41,13 @@ def _record_log_lines(logging: Any) -> None:
 
 
 def _reading(real: Any, name: str) -> Any:
+    def read_unseen(*args: Any, **keywords: Any) -> Any:
+        with unrecorded(), native_reads.unseen():
+            return real(*args, **keywords)
+
     def read(*args: Any, **keywords: Any) -> Any:
         if not (asker := outside.asker()):
             return real(*args, **keywords)
-        return replayed(sites.at(asker[0], name, outside.describe(args)), lambda: real(*args, **keywords))
+        return replayed(sites.at(asker[0], name, outside.describe(args)), lambda: read_unseen(*args, **keywords))
 
     return read

@@ -304,6 +304,9 @@ class Handle:
         finally:
             lseek(self.descriptor, position, os.SEEK_SET)
 
+    def logs_writes(self) -> bool:
+        return self._is_writable and not self._is_author
+
     def can_rewind(self) -> bool:
         """Whether the file holds just what has been written through this, and ends here."""
         is_all_seen = self._is_author and not self._is_exposed

@@ -3,45 +3,116 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import os
 import tempfile
 from collections.abc import Iterator
+from types import FrameType
 from typing import Any
 
 from upwell._recording import unrecorded
-from upwell._worker.inputs import files, outside, questions
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import files, outside, questions, sites
+from upwell._worker.inputs.sites import Author
 
 _READERS = {
     "safetensors.numpy": "load_file",
     "safetensors.torch": "load_file",
-    "pyarrow.parquet": "read_table",
+    "torch.export": "load",
+    "pyarrow.csv": "read_csv",
+    "pyarrow.json": "read_json",
+    "pyarrow.parquet": "read_table read_metadata read_schema",
+    "pyarrow.parquet:ParquetFile": "__init__",
     "pyarrow.feather": "read_table read_feather",
     "mujoco:MjModel": "from_xml_path from_binary_path",
 }
 
+_Past = bytes | dict[str, bytes | None]
+"""What a file held, or each file within a folder. None stands for what it holds now."""
+
 
 def install() -> None:
     questions.replace_all(_READERS, _reading)
+    questions.replace_all({"pyarrow.dataset": "dataset"}, _listing)
+    when_imported("pyarrow.parquet", _record_writers)
 
 
-def _reading(real: Any, _name: str) -> Any:
+def _local_path(argument: Any, keywords: dict[str, Any]) -> str | None:
+    path = outside.path_of(argument) if keywords.get("filesystem") is None else None
+    return None if not path or ":/" in path or os.fsdecode(argument).startswith("~") else path
+
+
+def _reading(real: Any, name: str) -> Any:
+    place = int(name == "__init__")
+
     def read(*args: Any, **keywords: Any) -> Any:
-        path = outside.path_of(args[0]) if args and keywords.get("filesystem") is None else None
+        path = _local_path(args[place], keywords) if args[place:] else None
         asker = outside.asker() if path else None
-        try:
-            content = files.past_contents(*asker, path) if path and asker else None
-        except OSError:  # The library has an error of its own for that.
-            content = None
-        if not path or content is None:
+        past = _past_of(*asker, path, may_be_folder=name == "read_table") if path and asker else None
+        if not path or past is None:
             return real(*args, **keywords)
-        with _copy_of(path, content) as copy:
-            return real(copy, *args[1:], **keywords)
+        with _copy_of(path, past) as copy:
+            return real(*args[:place], copy, *args[place + 1 :], **keywords)
 
     return read
 
 
+def _past_of(frame: FrameType, author: Author, path: str, *, may_be_folder: bool = False) -> _Past | None:
+    """None unless it has changed."""
+    names, present = _files_within(frame, author, path) if may_be_folder else (None, None)
+    if names is not None:
+        contents: Any = {name: _past_of(frame, author, os.path.join(path, name)) for name in names}
+        return None if names == present and set(contents.values()) <= {None} else contents
+    try:
+        return files.past_contents(frame, author, path)
+    except OSError:  # The library has an error of its own for that.
+        return None
+
+
+def _files_within(frame: FrameType, author: Author, path: str) -> tuple[list[str] | None, list[str] | None]:
+    """The first time, and now. None unless it is a folder."""
+    if not questions.is_logged(path, author):
+        return None, None
+    with unrecorded():
+        found = (os.path.join(folder, name) for folder, _, names in os.walk(path, followlinks=True) for name in names)
+        present = sorted(os.path.relpath(each, path) for each in found) if os.path.isdir(path) else None
+    return outside.observe(sites.at(frame, "files within", path), lambda: present), present
+
+
+def _listing(real: Any, _name: str) -> Any:
+    """A data set reads its files later, and perhaps in another task. So only their names are recorded."""
+
+    def dataset(*args: Any, **keywords: Any) -> Any:
+        path = _local_path(args[0], keywords) if len(args) == 1 else None
+        asker = outside.asker() if path else None
+        names, present = _files_within(*asker, path) if path and asker else (None, None)
+        if names is None or names == present:
+            return real(*args, **keywords)
+        folder, hidden = os.fsdecode(args[0]), keywords.pop("ignore_prefixes", None)
+        hidden = (".", "_") if hidden is None else tuple(hidden)
+        shown = [name for name in names if not any(part.startswith(hidden) for part in name.split(os.sep))]
+        keywords["partition_base_dir"] = keywords.get("partition_base_dir") or folder
+        return real([os.path.join(folder, name) for name in shown], **keywords)
+
+    return dataset
+
+
+def _record_writers(parquet: Any) -> None:
+    """One is given an open file in place of a name, so that its writes are recorded as any others are."""
+    real = parquet.ParquetWriter.__init__
+
+    def begin(self: Any, where: Any, schema: Any, filesystem: Any = None, *args: Any, **keywords: Any) -> None:
+        if not _local_path(where, {"filesystem": filesystem}) or not (asker := outside.asker()):
+            return real(self, where, schema, filesystem, *args, **keywords)  # type: ignore[no-any-return]
+        file = open(where, "wb", opener=functools.partial(files.open_descriptor, *asker))  # noqa: SIM115
+        real(self, file, schema, None, *args, **keywords)
+        self.where, self.file_handle = where, file
+
+    sites.replace(parquet.ParquetWriter, "__init__", begin)
+
+
 @contextlib.contextmanager
-def _copy_of(path: str, content: bytes) -> Iterator[str]:
+def _copy_of(path: str, past: _Past) -> Iterator[str]:
     """It lies among links to the file's neighbours, and to those of its folders, since it may name them."""
     with unrecorded():
         root = tempfile.TemporaryDirectory()
@@ -52,10 +123,21 @@ def _copy_of(path: str, content: bytes) -> Iterator[str]:
                 for name in set(os.listdir(real)) - {part}:
                     os.symlink(os.path.join(real, name), os.path.join(mirror, name))
             real, mirror = os.path.join(real, part), os.path.join(mirror, part)
-        with open(mirror, "wb") as file:
-            file.write(content)
+        _fill(mirror, path, past)
     try:
         yield mirror
     finally:
         with unrecorded():
             root.cleanup()
+
+
+def _fill(copy: str, path: str, past: _Past | None) -> None:
+    os.makedirs(copy if isinstance(past, dict) else os.path.dirname(copy), exist_ok=True)
+    if isinstance(past, dict):
+        for name, content in past.items():
+            _fill(os.path.join(copy, name), os.path.join(path, name), content)
+    elif past is None:
+        os.symlink(path, copy)
+    else:
+        with open(copy, "wb") as file:
+            file.write(past)

@@ -1,18 +1,23 @@
-"""Which item each of a task's threads took from a `queue.Queue`. An actor's threads record their turns instead."""
+"""Which item each of a task's threads took from a `queue.Queue`, and whether it found an event set or a thread alive.
+
+An actor's threads record their turns instead.
+"""
 
 from __future__ import annotations
 
 import collections
 import functools
+import heapq
+import threading
 import time
 from collections.abc import Callable
 from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import process
-from upwell._recording import recall, record
+from upwell._recording import recall, record, replayed
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import sites
+from upwell._worker.inputs import locks, sites
 from upwell._worker.patience import WakingClock
 
 _UNNAMED = 0
@@ -20,12 +25,23 @@ _UNNAMED = 0
 _PATIENCE_S = 10.0
 """A replay that waits this long for its item has gone another way, and from then on takes what there is."""
 _POLL_S = 0.001
+_EVENT_PATIENCE_S = 60.0
+"""What set an event the first time may never do so again, as a signal does not."""
 
 _undo: list[Callable[[], None]] = []
+_tasks = 0
+"""How many have ended in this process."""
 
 
 def install() -> None:
     when_imported("queue", _record_queues)
+    _record_events()
+
+
+def end_task() -> None:
+    global _tasks
+    _tasks += 1
+    locks.end()
 
 
 def uninstall() -> None:
@@ -41,12 +57,12 @@ def _is_recorded(frame: Any) -> bool:
 def _record_queues(module: Any) -> None:
     if process.actor:
         return
-    queue = module.Queue
+    queue, *_ = kinds = module.Queue, module.LifoQueue, module.PriorityQueue
     real_put, real_get, real_empty = queue.put, queue.get, queue.empty
 
     def putting(self: Any, item: Any, block: bool, timeout: float | None, frame: Any) -> None:
         if (
-            type(self) is queue
+            type(self) in kinds
             and _is_recorded(frame)
             and (name := Recorder.start_branch(sites.at(frame, "put"), False))
         ):
@@ -55,7 +71,7 @@ def _record_queues(module: Any) -> None:
         real_put(self, item, block, timeout)
 
     def getting(self: Any, block: bool, timeout: float | None, frame: Any) -> Any:
-        if type(self) is not queue or not _is_recorded(frame):
+        if type(self) not in kinds or not _is_recorded(frame):
             return real_get(self, block, timeout)
         site = sites.at(frame, "get")
         past = recall(site)
@@ -82,19 +98,87 @@ def _record_queues(module: Any) -> None:
         return getting(self, block, timeout, sites.caller())
 
     def put_nowait(self: Any, item: Any) -> Any:
-        return putting(self, item, False, None, sites.caller()) if type(self) is queue else self.put(item, block=False)
+        return putting(self, item, False, None, sites.caller()) if type(self) in kinds else self.put(item, block=False)
 
     def get_nowait(self: Any) -> Any:
-        return getting(self, False, None, sites.caller()) if type(self) is queue else self.get(block=False)
+        return getting(self, False, None, sites.caller()) if type(self) in kinds else self.get(block=False)
 
     def empty(self: Any) -> bool:
         frame, is_empty = sites.caller(), real_empty(self)
         return Recorder.decide(sites.at(frame, "empty"), is_empty) if _is_recorded(frame) else bool(is_empty)
 
     for replacement in put, get, put_nowait, get_nowait, empty:
-        name = replacement.__name__
-        _undo.append(functools.partial(setattr, queue, name, getattr(queue, name)))
-        sites.replace(queue, name, replacement)
+        _replace(queue, replacement)
+
+
+def _replace(owner: type, replacement: Any) -> None:
+    name = replacement.__name__
+    _undo.append(functools.partial(setattr, owner, name, getattr(owner, name)))
+    sites.replace(owner, name, replacement)
+
+
+class _Settings:
+    """How often an event has been set during this task, since it may be cleared and used again."""
+
+    def __init__(self) -> None:
+        self.task, self.count = _tasks, 0
+        self._known: dict[int, int] = {}
+        """To each branch."""
+        self._has_diverged = False
+
+    @staticmethod
+    def of(event: Any) -> _Settings:
+        settings: _Settings = vars(event).setdefault("upwell_settings", _Settings())
+        if settings.task != _tasks:
+            settings = event.upwell_settings = _Settings()
+        return settings
+
+    def catch_up(self, site: int) -> None:
+        """For a branch that is told that it is set."""
+        branch, count = (it := Recorder.branch()) and it.id, self.count
+        if Recorder.decide(site ^ 1, count != self._known.get(branch or 0, 0)):
+            count = self._known[branch or 0] = replayed(site ^ 2, lambda: count)
+            clock = WakingClock()
+            while self.count < count and not self._has_diverged:
+                self._has_diverged = clock.elapsed_s() > _EVENT_PATIENCE_S
+                time.sleep(_POLL_S)
+
+
+def _record_events() -> None:
+    """A replay that is told that something has happened first waits for it to."""
+    event, thread = threading.Event, threading.Thread
+    real_wait, real_is_set, real_set, real_is_alive = event.wait, event.is_set, event.set, thread.is_alive
+
+    def as_before(self: Any, frame: Any, is_set: bool) -> bool:
+        site = sites.at(frame, "event", depth=1)
+        if was_set := Recorder.decide(site, is_set):
+            _Settings.of(self).catch_up(site)
+        return was_set
+
+    def set(self: Any) -> None:
+        _Settings.of(self).count += 1
+        real_set(self)
+
+    def wait(self: Any, timeout: float | None = None) -> bool:
+        frame, is_set = timeout is not None and sites.caller(), real_wait(self, timeout)
+        return as_before(self, frame, is_set) if _is_recorded(frame) else is_set
+
+    def is_set(self: Any) -> bool:
+        frame, is_set = sites.caller(), real_is_set(self)
+        return as_before(self, frame, is_set) if _is_recorded(frame) else is_set
+
+    def is_alive(self: Any) -> bool:
+        frame, is_alive = sites.caller(), real_is_alive(self)
+        if not _is_recorded(frame):
+            return is_alive
+        was_alive = Recorder.decide(sites.at(frame, "alive", depth=1), is_alive)
+        if is_alive and not was_alive:
+            self.join(_EVENT_PATIENCE_S)
+        return was_alive
+
+    for replacement in wait, is_set, set:
+        _replace(event, replacement)
+    _replace(thread, is_alive)
 
 
 def _await_item(queue: Any, name: int | None) -> tuple[Any] | None:
@@ -109,6 +193,8 @@ def _await_item(queue: Any, name: int | None) -> tuple[Any] | None:
                 for place, item in enumerate(queue.queue if name else ()):
                     if name in names.get(id(item), ()):
                         del queue.queue[place]
+                        if type(queue).__name__ == "PriorityQueue":
+                            heapq.heapify(queue.queue)
                         _forget(queue, item, name)
                         queue.not_full.notify()
                         return (item,)

@@ -1,16 +1,19 @@
 """Python files that a step runs by their paths, or reloads. It may have written them, so they are inputs.
 
 What an `import` statement loads is the program itself, and is recorded only if a step has just written it.
+`importlib.import_module` is given a name that was worked out, so the user's files that it finds are inputs too.
 """
 
 from __future__ import annotations
 
 import io
 import sys
-from importlib.machinery import SourceFileLoader
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from importlib.util import spec_from_file_location
 from typing import Any
 
 from upwell._native import Recorder
+from upwell._recording import recall, replayed, site_of
 from upwell._worker.inputs import files, made, sites
 from upwell._worker.inputs.sites import Author
 
@@ -22,10 +25,15 @@ def install() -> None:
 
     def get_code(self: Any, name: str) -> Any:
         frame: Any = sys._getframe(1)
-        is_import = False
+        callers = set()
         while frame and frame.f_globals.get("__name__") in _IMPORTERS:
-            frame, is_import = frame.f_back, is_import or frame.f_code.co_name == "_find_and_load"
-        is_input = type(self).get_data is SourceFileLoader.get_data and (not is_import or made.is_recent(self.path))
+            callers.add(frame.f_code.co_name)
+            frame = frame.f_back
+        is_found = "import_module" in callers and sites.author_of(self.path) is Author.USER
+        is_input = is_found or "_find_and_load" not in callers or made.is_recent(self.path)
+        is_input &= type(self).get_data is SourceFileLoader.get_data
+        if is_found and is_input and frame and sites.is_by(frame, Author.USER) and not hasattr(self, "upwell_is_past"):
+            replayed(site_of("module", name), lambda: self.path)
         source = _past_source(frame, self.path) if is_input else None
         return real_get_code(self, name) if source is None else self.source_to_code(source, self.path)
 
@@ -38,6 +46,18 @@ def install() -> None:
 
     sites.replace(SourceFileLoader, "get_code", get_code)
     sites.replace(io, "open_code", open_code)
+    sys.meta_path.append(_PastFinder())
+
+
+class _PastFinder:
+    """The last that is asked. It finds a module whose file has gone since an earlier attempt imported it."""
+
+    def find_spec(self, name: str, _path: object, _target: object = None) -> ModuleSpec | None:
+        if not Recorder.is_recording() or not (past := recall(site_of("module", name))):
+            return None
+        spec: Any = spec_from_file_location(name, past[0])
+        spec.loader.upwell_is_past = True
+        return spec  # type: ignore[no-any-return]
 
 
 def _past_source(frame: Any, path: str) -> bytes | None:

@@ -1,0 +1,13 @@
+# R81: an import in a replay took the times and random numbers of its step
+
+**How it showed.** A task logged by loguru, to files that are named by the time. Its first worker had that package already, and its second imported it. The replay gave its files other names, and wrote its lines twice. Nothing was said.
+
+**Cause.** A reading of the clock is known by its line. The package read it while being imported, by the function that it always uses, and so took the first recorded time. A draw from a global generator shifted the stream likewise.
+
+**Fix.** Each import is a branch of its step, named after the module, with inputs and a stream of its own (`_worker/inputs/importing.py`).
+
+Two readings depended on the worker in the same way, and are now recorded whole: `psutil.cpu_percent`, and the hardware address in `uuid1`.
+
+**Tests.** `test_what_an_import_reads_takes_the_place_of_nothing_that_its_step_reads` and the next.
+
+**Cost.** A hash for each import.
