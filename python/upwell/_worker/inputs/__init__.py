@@ -29,13 +29,14 @@ from upwell._worker.inputs import (
     sources,
     thread_names,
     unlogged,
+    wakeups,
 )
 
 
 def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
     outside = files, native_files, databases, commands, pools, processes, responses, http_clients, sockets, unlogged
-    for source in clocks, entropy, gauges, branches, completions, queues, *outside, locations, thread_names:
+    for source in clocks, entropy, gauges, branches, wakeups, completions, queues, *outside, locations, thread_names:
         source.install()
     sources.install()
     importing.install()

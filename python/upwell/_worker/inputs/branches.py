@@ -123,12 +123,12 @@ def has_own_loop() -> bool:
 
 
 def _follow_tasks(asyncio: Any) -> None:
-    real_create, real_run = asyncio.BaseEventLoop.create_task, asyncio.Handle._run
+    real_create = asyncio.BaseEventLoop.create_task
 
     def create_task(self: Any, coroutine: Any, **options: Any) -> Any:
         if type(self).__module__.startswith("upwell.") or not (branch := start("task")):
             return real_create(self, coroutine, **options)
-        asyncio.Handle._run = run  # Only now, since it slows every loop in the process.
+        follow_handles()
         if options.get("context") is None:
             context = contextvars.copy_context()
             context.run(_of_task.set, branch)
@@ -139,10 +139,25 @@ def _follow_tasks(asyncio: Any) -> None:
         task.upwell_rank = branch.id
         return task
 
-    def run(self: Any) -> None:
-        task = getattr(self._callback, "__self__", None)
-        own = getattr(task, "upwell_branch", None) if isinstance(task, asyncio.Task) else None
-        branch = own or self._context.get(_of_task)
-        run_as(branch, real_run, self) if branch else real_run(self)
-
     sites.replace(asyncio.BaseEventLoop, "create_task", create_task)
+
+
+@functools.cache
+def follow_handles() -> Callable[[Any], None]:
+    """Not before it is needed, since it slows every loop in the process. Returns what runs one for real."""
+    handle = sys.modules["asyncio"].Handle
+    real_run: Callable[[Any], None] = handle._run
+
+    def run(self: Any) -> None:
+        order = getattr(self._loop, "upwell_order", None)
+        order.run(self) if order else run_handle(self)
+
+    handle._run = run
+    return real_run
+
+
+def run_handle(handle: Any) -> None:
+    task = getattr(handle._callback, "__self__", None)
+    own = getattr(task, "upwell_branch", None) if isinstance(task, sys.modules["asyncio"].Task) else None
+    branch = own or handle._context.get(_of_task)
+    run_as(branch, follow_handles(), handle) if branch else follow_handles()(handle)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import functools
+import math
 import sys
 import time
 from collections.abc import Iterable, Iterator
@@ -63,6 +64,13 @@ def _site(frame: Any, *what: object) -> int | None:
     """The standard library's own waits, and those of an actor's threads that take turns, are left alone."""
     is_recorded = frame and not sites.is_by(frame, Author.STANDARD_LIBRARY) and not here.strand and Recorder.branch()
     return sites.at(frame, *what) if is_recorded else None
+
+
+def _loops_site(frame: Any, name: str) -> int | None:
+    """A loop that a step runs for itself takes no turns, even if the step does."""
+    is_steps = frame and branches.has_own_loop() and not (here.strand and here.strand.is_background)
+    is_recorded = is_steps and not sites.is_by(frame, Author.STANDARD_LIBRARY) and Recorder.branch()
+    return sites.at(frame, name) if is_recorded else None
 
 
 def _record_futures(module: Any) -> None:
@@ -188,7 +196,7 @@ def _record_deadlines(asyncio: Any) -> None:
 
     def as_before(when: Any, frame: Any, name: str) -> Any:
         loop = asyncio._get_running_loop()
-        if loop and when is not None and (site := branches.has_own_loop() and _site(frame, name)):
+        if loop and when is not None and (site := _loops_site(frame, name)):
             if past := recall(site):
                 return loop.time() + past[0]
             record(site, when - loop.time())
@@ -225,34 +233,37 @@ def _record_asyncio(asyncio: Any) -> None:
     real_wait, real_as_completed, real_wait_for = asyncio.wait, asyncio.as_completed, asyncio.wait_for
 
     def wait(fs: Any, **options: Any) -> Any:
-        site = branches.has_own_loop() and _site(sites.caller(), "wait")
+        site = _loops_site(sites.caller(), "wait")
         return waiting(site, _in_order(fs), options) if site else real_wait(fs, **options)
 
     async def waiting(site: int, futures: list[Any], options: Any) -> Any:
         if not futures or not all(map(asyncio.isfuture, futures)):
             return await real_wait(futures, **options)
-        if past := recall(site):
+        past = recall(site)
+        finished, _ = await real_wait(futures, **options)  # In a replay too, so that its loop is woken alike.
+        if past:
             done = [index for index in past[0] if index < len(futures)]
-            if done:
-                await real_wait([futures[index] for index in done])
+            if late := [futures[index] for index in done if not futures[index].done()]:
+                await real_wait(late)
         else:
-            finished, _ = await real_wait(futures, **options)
             done = record(site, [index for index, future in enumerate(futures) if future in finished])
         return _split(futures, done)
 
     def as_completed(fs: Any, *, timeout: float | None = None) -> Any:
-        site = branches.has_own_loop() and _site(sites.caller(), "as_completed")
+        site = _loops_site(sites.caller(), "as_completed")
         return _Completions(asyncio, site, _in_order(fs), timeout) if site else real_as_completed(fs, timeout=timeout)
 
     def wait_for(fut: Any, timeout: float | None) -> Any:
-        site = branches.has_own_loop() and _site(sites.caller(), "wait_for")
+        site = _loops_site(sites.caller(), "wait_for")
         return waiting_for(site, fut, timeout) if site else real_wait_for(fut, timeout)
 
     async def waiting_for(site: int, awaitable: Any, timeout: float | None) -> Any:
         past = recall(site)
         try:
-            # One that timed out is begun all the same, since it may have made calls.
-            value = await real_wait_for(awaitable, None if past == (False,) else timeout)
+            # One that timed out is begun all the same, since it may have made calls. With no timeout at all it
+            # would not be a task of its own, and so would be another branch than before.
+            is_patient = past == (False,) and timeout is not None
+            value = await real_wait_for(awaitable, math.inf if is_patient else timeout)
         except asyncio.TimeoutError:
             past or record(site, True)
             raise
@@ -306,7 +317,10 @@ class _Completions:
     async def _next_future(self) -> Any:
         past = recall(self._site)
         is_known = past and (past[0] is None or past[0] in self._left)
-        index = past[0] if past and is_known else record(self._site, await self._next_finished())
+        found = await self._next_finished()  # In a replay too, so that its loop is woken alike.
+        index = past[0] if past and is_known else record(self._site, found)
+        if found is not None and found != index:
+            self._finished.appendleft(found)
         if index is None:
             raise self._asyncio.TimeoutError
         await self._asyncio.wait([future := self._left.pop(index)])

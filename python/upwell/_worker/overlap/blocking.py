@@ -20,7 +20,7 @@ from concurrent.futures import Future, _base
 from typing import TYPE_CHECKING, Any
 
 from upwell._worker.inputs import clocks
-from upwell._worker.overlap import requests
+from upwell._worker.overlap import own_loops, requests
 from upwell._worker.overlap.origins import users_request
 from upwell._worker.overlap.spawning import here
 
@@ -38,6 +38,7 @@ def intercept(turns: Turns) -> None:
     threading._time = queue.time = _timeout_clock  # type: ignore[attr-defined]
     clocks.sleep_instead = _sleep
     requests.intercept()
+    own_loops.watch()
 
 
 def _replace(kind: type, **methods: Any) -> None:

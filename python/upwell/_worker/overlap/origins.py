@@ -33,6 +33,7 @@ _STAND_INS = tuple(
         "inputs/branches.py",
         "inputs/completions.py",
         "inputs/clocks.py",
+        "inputs/wakeups.py",
     )
 )
 _INSTALLED = "/site-packages/", "/dist-packages/"

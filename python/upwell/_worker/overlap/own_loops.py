@@ -18,6 +18,10 @@ from upwell._worker.overlap.spawning import here
 _WAYS_IN = "_start_serving", "run_in_executor", "call_soon_threadsafe"
 
 
+def watch() -> None:
+    when_imported("asyncio", _watch_ways_in)
+
+
 @functools.cache
 def intercept() -> None:
     when_imported("asyncio", _adapt)
@@ -44,6 +48,9 @@ def _adapt(asyncio: Any) -> None:
 
     sleep.__module__ = asyncio.__name__  # It is pickled by that name.
     asyncio.sleep = sleep
+
+
+def _watch_ways_in(asyncio: Any) -> None:
     for name in _WAYS_IN:
         setattr(asyncio.SelectorEventLoop, name, _opening(name, getattr(asyncio.SelectorEventLoop, name)))
 
@@ -53,7 +60,7 @@ def _opening(name: str, real: Any) -> Any:
 
     def call(loop: Any, *args: Any, **keywords: Any) -> Any:
         loop._upwell_is_open = True
-        if name == "run_in_executor" and (strand := here.strand) and strand.thread:
+        if name == "run_in_executor" and (strand := here.strand):
             # Its executor's threads take no turns, so which locks it takes for their sake differs from run to run.
             loop._run_once = functools.partial(_run_once, weakref.ref(loop))
             strand.turns.loose.add(strand)

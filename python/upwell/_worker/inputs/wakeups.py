@@ -1,0 +1,405 @@
+"""The order in which an event loop that a step runs for itself was woken: by timers, threads, refs and input.
+
+Between two wake-ups a loop only works through its queue. So each is recorded with how many callbacks had run since the
+last, and a replay holds it back until then. Whatever else reaches the loop, such as a flag that a thread sets, may make
+a replay's wake-ups more or fewer, so none is waited for without end.
+"""
+
+from __future__ import annotations
+
+import collections
+import contextvars
+import functools
+import sys
+import time
+import types
+import zlib
+from collections.abc import Awaitable, Callable, Generator
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from upwell._native import Recorder
+from upwell._recording import recall, record, site_of
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import branches, sites
+from upwell._worker.inputs.sites import Author
+from upwell._worker.overlap.spawning import here
+from upwell._worker.patience import WakingClock
+
+if TYPE_CHECKING:
+    from upwell._native import Branch
+
+_WOKEN = site_of("woken")
+# Beyond twice the time that it first took, a replay waits this long for a wake-up that has been asked for...
+_LONG_PATIENCE_S = 30.0
+# ...and this long for one that has not, or with the loop's queue held up. Each wait in vain halves both.
+_PATIENCE_S = 2.0
+_TICK_S = 0.02
+_ASYNCIOS_TIMERS = "_set_result_unless_cancelled", "_release_waiter", "_on_timeout"
+"""The callbacks of its sleeps and its timeouts."""
+
+
+class _Entry(NamedTuple):
+    place: int
+    """It takes the place of any that an earlier attempt had from here on."""
+    name: int
+    owner: int
+    """The branch that had asked for it."""
+    callbacks: int | None
+    """How many had run since the last one. None if the loop had nothing else to do."""
+    after_s: float
+
+
+class _Wakeup:
+    timer: Any = None
+    is_awaited = False
+    """It is of input, for which a library is at work. That takes other callbacks in a replay, so none is counted."""
+
+    def __init__(self, name: int, owner: int) -> None:
+        self.name, self.owner = name, owner
+
+
+_input: contextvars.ContextVar[_Wakeup | None] = contextvars.ContextVar("upwell_input", default=None)
+
+
+class _Order:
+    """One loop's. Each of its runs has a record of its own."""
+
+    def __init__(self) -> None:
+        self.timers: dict[int, _Wakeup] = {}
+        """By the `id` of the handle."""
+        self._asked: dict[int, _Wakeup] = {}
+        self._held: dict[int, Callable[[], object]] = {}
+        self._postponed: list[Any] = []
+        """Callbacks that had come after the next wake-up, which has yet to come."""
+        asyncio = sys.modules["asyncio"]
+        self._plumbing = asyncio.AbstractEventLoop, asyncio.BaseTransport, asyncio.BaseProtocol
+        self.begin(None, None)
+
+    def begin(self, loop: Any, branch: Branch | None) -> None:
+        self.loop, self._branch = loop, branch
+        self._script: collections.deque[_Entry] = collections.deque()
+        self.names: set[int] = set()
+        """Those in the script."""
+        self._tasks: dict[int, Any] = {}
+        self._latest: dict[int, int] = {}
+        """What each branch has last asked for. Only a replay keeps these two."""
+        self._place = self._misses = 0
+        self._tick: Any = None
+        self._start_gap()
+        self._load()
+
+    def end(self) -> None:
+        for _ in self._script:
+            _take_turn()
+        self._let_go()
+        self.begin(None, None)
+
+    def _start_gap(self) -> None:
+        self._callbacks, self._woken_at, self._clock, self._has_polled = 0, time.monotonic(), WakingClock(), False
+
+    def _load(self) -> None:
+        """A process that has come back in an image finds more."""
+        while self._branch and (past := branches.run_as(self._branch, recall, _WOKEN)):
+            entry = _Entry(*past[0])
+            while self._script and self._script[-1].place >= entry.place:
+                self.names.discard(self._script.pop().name)
+            self._script.append(entry)
+            self.names.add(entry.name)
+
+    def ask(self) -> _Wakeup | None:
+        if not self.loop or ((outer := _input.get()) and outer.is_awaited) or not (owner := Recorder.branch()):
+            return None
+        frame = sys._getframe()
+        while frame.f_back and sites.is_by(frame, Author.ENGINE, Author.STANDARD_LIBRARY):
+            frame = frame.f_back
+        if not (own := Recorder.start_branch(sites.at(frame, "wake-up", depth=1), False)):
+            return None
+        name = own.id ^ zlib.crc32(own.step)
+        if self._script:
+            self._latest[owner.id] = name
+        self._asked[name] = _Wakeup(name, owner.id)
+        return self._asked[name]
+
+    def forget(self, wakeup: _Wakeup) -> None:
+        self._asked.pop(wakeup.name, None)
+        self._held.pop(wakeup.name, None)
+        self.timers.pop(id(wakeup.timer), None)
+
+    def holds(self, wakeup: _Wakeup, action: Callable[[], object]) -> bool:
+        """It has come. Returns whether `action` has been put off."""
+        self._load()
+        if self._script and wakeup.name in self._asked:
+            self._held[wakeup.name] = action
+            return True
+        if self._branch and wakeup.name in self._asked:
+            callbacks, after_s = self._callbacks if self._is_busy() else None, time.monotonic() - self._woken_at
+            branches.run_as(self._branch, record, _WOKEN, (self._place, wakeup.name, wakeup.owner, callbacks, after_s))
+            self._place, self._callbacks, self._woken_at = self._place + 1, 0, time.monotonic()
+            _take_turn()
+        self.forget(wakeup)
+        return False
+
+    def _wakeup_of(self, handle: Any) -> _Wakeup | None:
+        if type(handle._callback) is types.FunctionType and handle._callback.__name__ == "_set_state" and handle._args:
+            return getattr(handle._args[0], "upwell_wakeup", None)
+        return self.timers.get(id(handle))
+
+    def _is_work(self, handle: Any) -> bool:
+        """The callbacks of the loop itself and of its connections come at no fixed point."""
+        if handle._cancelled or isinstance(getattr(handle._callback, "__self__", None), self._plumbing):
+            return False
+        return not ((outer := handle._context.get(_input)) and outer.is_awaited) and not self._wakeup_of(handle)
+
+    def _is_busy(self) -> bool:
+        ready = self.loop._ready  # Other threads add to it.
+        return bool(self._postponed) or any(self._is_work(ready[index]) for index in range(len(ready)))
+
+    def run(self, handle: Any) -> None:
+        run = branches.run_handle
+        if wakeup := self._wakeup_of(handle):
+            return None if self.holds(wakeup, functools.partial(run, handle)) else run(handle)
+        if not self._is_work(handle):
+            return run(handle)
+        if self._script:
+            if rank := getattr(task := getattr(handle._callback, "__self__", None), "upwell_rank", None):
+                self._tasks[rank] = task
+            if self._postponed or (self._script[0].callbacks == self._callbacks and self._script[0].name in self._asked):
+                return self._postponed.append(handle)
+        self._callbacks += 1
+        return run(handle)
+
+    def begin_round(self) -> None:
+        if not self._script:
+            if self._branch and (strand := here.strand) and not self._is_busy():
+                strand.turns.set_free(strand)
+            return
+        is_idle = not self._is_busy()
+        while self._script and (self._held or self._postponed) and self._advance(is_idle=is_idle and self._has_polled):
+            is_idle = False
+        if self._tick:
+            self._tick.cancel()
+        if self._script and (self._held or self._postponed):  # It is idle only once it has also found no input.
+            is_waiting = self._postponed or (is_idle and self._has_polled)
+            self._tick = self.loop.call_later(_TICK_S if is_waiting else 0, self.loop.get_debug)
+        self._has_polled = is_idle
+
+    def _advance(self, *, is_idle: bool) -> bool:
+        """Returns whether it did."""
+        entry = self._script[0]
+        wakeup, is_late = self._asked.get(entry.name), self._is_late(_PATIENCE_S)
+        if wakeup and wakeup.timer and entry.name not in self._held and self._clock.elapsed_s() > entry.after_s:
+            self._held[entry.name] = functools.partial(_fire, wakeup.timer)
+        if entry.name in self._held:
+            if not is_idle and not is_late and (entry.callbacks is None or entry.callbacks > self._callbacks):
+                return False
+            self._release()
+        elif self._postponed and (is_late or not wakeup):
+            self._misses += is_late
+            self._callbacks += 1
+            self._resume()
+        elif not is_late and (wakeup or not is_idle):
+            return False
+        elif extra := next((name for name in self._held if name not in self.names), None):
+            self._wake(extra)
+        elif self._is_left_out(entry):
+            while self._script and self._is_left_out(self._script[0]):
+                self._release()
+        elif self._is_late(_LONG_PATIENCE_S) if wakeup else is_late:
+            self._misses += 1
+            self._release()
+        else:
+            return False
+        return True
+
+    def _is_late(self, patience_s: float) -> bool:
+        return self._clock.elapsed_s() > (patience_s + 2 * self._script[0].after_s) * 0.5**self._misses
+
+    def _is_left_out(self, entry: _Entry) -> bool:
+        """Whether its branch has ended without it, or waits for something that came later."""
+        has_ended = entry.owner in self._tasks and self._tasks[entry.owner].done()
+        return entry.name not in self._asked and (has_ended or self._latest.get(entry.owner) in self._held)
+
+    def _release(self) -> None:
+        """The next in the script, or passes over that if it has not come."""
+        entry = self._script.popleft()
+        self.names.discard(entry.name)
+        self._place = entry.place + 1
+        _take_turn()
+        self._start_gap()
+        self._resume()
+        self._wake(entry.name)
+        if not self._script:
+            self._let_go()
+
+    def _wake(self, name: int) -> None:
+        if action := self._held.get(name):
+            self.forget(self._asked[name])
+            action()
+
+    def _resume(self) -> None:
+        self.loop._ready.extendleft(reversed(self._postponed))
+        self._postponed.clear()
+
+    def _let_go(self) -> None:
+        self._resume()
+        if self._tick:
+            self._tick.cancel()
+        held, self._held = self._held, {}
+        for name, action in held.items():
+            self.loop.call_soon(self._come_again, self._asked[name], action)
+
+    def _come_again(self, wakeup: _Wakeup, action: Callable[[], object]) -> None:
+        if wakeup.name in self._asked and not self.holds(wakeup, action):
+            action()
+
+
+def _take_turn() -> None:
+    """If the step is one of an actor's strands. A replay takes one for each entry, even if it passes over that."""
+    if (strand := here.strand) and not strand.is_pinned:
+        strand.reach()
+        strand.go_on()
+
+
+def _fire(timer: Any) -> None:
+    """It has had as long as it first took, though it may have been set for longer."""
+    branches.run_handle(timer)
+    timer.cancel()
+
+
+def _order_of(loop: Any) -> _Order | None:
+    return getattr(loop, "upwell_order", None)
+
+
+@types.coroutine
+def _in_order(order: _Order, wakeup: _Wakeup, awaitable: Awaitable[Any]) -> Generator[Any, Any, Any]:
+    """One that has not had to wait has woken nobody, and is not recorded."""
+    steps, has_waited = awaitable.__await__(), False
+    resume: Callable[[Any], Any] = steps.send
+    value, wakeup.is_awaited = None, True
+    _input.set(wakeup)
+    try:
+        while True:
+            try:
+                awaited = resume(value)
+            except BaseException as error:
+                ending = error
+                break
+            try:
+                has_waited, resume, value = True, steps.send, (yield awaited)
+            except GeneratorExit:
+                steps.close()
+                raise
+            except BaseException as error:
+                has_waited, resume, value = True, steps.throw, error
+        if not order.loop or not (wakeup.name in order.names if order.names else has_waited):
+            order.forget(wakeup)
+        elif not isinstance(ending, Exception):  # It has been cancelled.
+            order.holds(wakeup, lambda: None)
+        elif order.holds(wakeup, functools.partial(_wake_now, future := order.loop.create_future())):
+            yield from future
+        if isinstance(ending, StopIteration):
+            return ending.value
+        raise ending
+    finally:
+        wakeup.is_awaited = False
+        ending = value = None  # type: ignore[assignment]
+
+
+def _wake_now(future: Any) -> None:
+    """Its task goes on ahead of the loop's queue, as it first did."""
+    for callback, context in future._callbacks or ():
+        future.remove_done_callback(callback)
+        future.set_result(None)
+        branches.run_handle(sys.modules["asyncio"].Handle(callback, (future,), future.get_loop(), context))
+
+
+def order_ends(owner: type, *names: str) -> None:
+    """Of these coroutines, which wait for input."""
+
+    def ordered(real: Any) -> Any:
+        async def method(*args: Any, **keywords: Any) -> Any:
+            order = _order_of(sys.modules["asyncio"]._get_running_loop())
+            awaitable = real(*args, **keywords)
+            return await (_in_order(order, wakeup, awaitable) if order and (wakeup := order.ask()) else awaitable)
+
+        return method
+
+    for name in filter(functools.partial(hasattr, owner), names):
+        sites.replace(owner, name, ordered(getattr(owner, name)))
+
+
+def install() -> None:
+    when_imported("asyncio", _follow_loops)
+    when_imported("asyncio", _follow_streams)
+    when_imported("httpx", _follow_httpx)
+    when_imported("aiohttp", _follow_aiohttp)
+
+
+def _follow_streams(asyncio: Any) -> None:
+    order_ends(asyncio.BaseEventLoop, "create_connection", "subprocess_exec", "subprocess_shell")
+    order_ends(asyncio.StreamReader, "read", "readuntil", "readexactly")
+    order_ends(asyncio.StreamWriter, "drain", "wait_closed")
+    order_ends(asyncio.subprocess.Process, "wait", "communicate")
+
+
+def _follow_httpx(httpx: Any) -> None:
+    order_ends(httpx.AsyncClient, "send", "aclose", "__aexit__")
+    order_ends(httpx.Response, "aread", "aclose")
+
+
+def _follow_aiohttp(aiohttp: Any) -> None:
+    order_ends(aiohttp.ClientSession, "_request", "close")
+    order_ends(aiohttp.ClientResponse, "read", "wait_for_close")
+    order_ends(aiohttp.StreamReader, "read", "readany", "readuntil", "readchunk", "readexactly")
+
+
+def _follow_loops(asyncio: Any) -> None:
+    base, wrap_for_real = asyncio.BaseEventLoop, asyncio.wrap_future
+    real = {name: getattr(base, name) for name in ("run_forever", "_run_once", "call_at", "_timer_handle_cancelled")}
+
+    def run_forever(self: Any) -> Any:
+        is_own = not type(self).__module__.startswith("upwell.") and not self.is_running() and Recorder.is_recording()
+        if not is_own or not (branch := branches.start("loop")):
+            return real["run_forever"](self)
+        branches.follow_handles()
+        order = self.upwell_order = _order_of(self) or _Order()
+        order.begin(self, branch)
+        try:
+            return real["run_forever"](self)
+        finally:
+            order.end()
+
+    def _run_once(self: Any) -> None:
+        if order := _order_of(self):
+            order.begin_round()
+        real["_run_once"](self)
+
+    def call_at(self: Any, when: Any, callback: Any, *args: Any, **keywords: Any) -> Any:
+        timer = real["call_at"](self, when, callback, *args, **keywords)
+        if timer._source_traceback:
+            del timer._source_traceback[-1]
+        if order := _order_of(self):
+            frame = sys._getframe(1)
+            while frame.f_back and frame.f_code.co_name in ("call_later", "method"):
+                frame = frame.f_back
+            # A library's other timers are for its connections, which a replay may lack.
+            is_wait = getattr(callback, "__name__", None) in _ASYNCIOS_TIMERS or sites.is_by(frame, Author.USER)
+            if is_wait and (wakeup := order.ask()):
+                wakeup.timer, order.timers[id(timer)] = timer, wakeup
+        return timer
+
+    def _timer_handle_cancelled(self: Any, handle: Any) -> None:
+        if (order := _order_of(self)) and (wakeup := order.timers.get(id(handle))):
+            order.forget(wakeup)
+        real["_timer_handle_cancelled"](self, handle)
+
+    def wrap_future(future: Any, *, loop: Any = None) -> Any:
+        wrapped = wrap_for_real(future, loop=loop)
+        is_here = wrapped is not future and wrapped.get_loop() is asyncio._get_running_loop()
+        if is_here and (order := _order_of(wrapped.get_loop())):
+            wrapped.upwell_wakeup = order.ask()
+        return wrapped
+
+    for method in run_forever, _run_once, call_at, _timer_handle_cancelled:
+        sites.replace(base, method.__name__, method)
+    asyncio.wrap_future = sites.replace(asyncio.futures, "wrap_future", wrap_future)
