@@ -1,4 +1,4 @@
-# Bug R22: open, now and then.
+# Bug R22: fixed.
 """An actor's thread collects the lines of a child, and its calls say how many have come. After a node kill the replay
 counts others, and the actor is dead for good. It should go on."""
 

@@ -14,17 +14,24 @@ import itertools
 import os
 import re
 import signal
+import sys
 import time
 import weakref
 import zlib
 from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import branches, disks, entropy, handles, locations, outside, sites
 from upwell._worker.inputs.outside import Request, Summary
+from upwell._worker.overlap.origins import users_request
+from upwell._worker.overlap.spawning import here
+
+if TYPE_CHECKING:
+    from upwell._worker.overlap.following import Follower
+    from upwell._worker.overlap.strands import Strand
 
 _WORDS = re.compile(r"""[^\s'"<>|&;=()]+""")
 _MAX_WORDS = 256
@@ -55,6 +62,8 @@ def has_helpers() -> bool:
 def note_conversation() -> None:
     """The step talks to something in a way that is not recorded. If that is a child, a replay will need it."""
     Recorder.note_unrecorded()
+    if here.strand:
+        here.strand.pay_debt()
     for helper in list(_helpers):
         helper._upwell_child.is_exposed = True
 
@@ -388,18 +397,34 @@ def _adapt_transports(module: Any) -> None:
         sites.replace(transport, name, method)
 
 
+def _following_strand() -> Strand | None:
+    """The calling thread's, if that is one that an actor's own code has started, and that code is reading."""
+    if not (strand := here.strand) or not strand.thread or strand.is_pinned:
+        return None
+    frame: Any = sys._getframe(1)
+    while frame and frame.f_code.co_filename == __file__:
+        frame = frame.f_back
+    return strand if users_request(frame) else None
+
+
 class _Pipe:
     """What a child writes. A replay reads a helper's answers too, which may be of other lengths than the first ones."""
 
     def __init__(self, pipe: Any, child: _Child, site: int) -> None:
         self._pipe, self._child, self._site = pipe, child, site
         self._is_at_end = False
+        self._follower: Follower | None = None
         child.pipes.add(self)
 
     def is_spent(self) -> bool:
         return self._is_at_end or bool(self._pipe.closed)
 
+    def _catch_up(self) -> None:
+        if self._follower:
+            self._follower.catch_up()
+
     def close(self) -> None:
+        self._catch_up()
         self._pipe.close()
         if Recorder.is_recording():
             self._child.note_progress()
@@ -419,6 +444,7 @@ class _Pipe:
         return getattr(self._pipe, name)
 
     def expose(self) -> None:
+        self._catch_up()
         self._child.is_exposed = True
         outside.touch_unrecorded()
 
@@ -431,10 +457,18 @@ class _Pipe:
         read = functools.partial(getattr(self._pipe, name), *args)
         if not Recorder.is_recording():
             return read()
-        if not (request := Request(self._site)).is_logged:
-            present = answer = request.carry_out(read)
+        request = Request(self._site)
+        is_owed = request.is_logged and not self._child.is_idler
+        if strand := _following_strand():
+            from upwell._worker.overlap.following import Follower
+
+            self._follower = self._follower or Follower()
+            act = read if request.is_logged else functools.partial(request.carry_out, read)
+            present = self._follower.read(strand, act, is_logged=request.is_logged, is_owed=is_owed)
         else:
-            present, answer = None if self._child.is_idler else read(), request.outcome()
+            self._catch_up()
+            present = read() if is_owed else None if request.is_logged else request.carry_out(read)
+        answer = request.outcome() if request.is_logged else present
         outside.touch(sum(map(len, present)) if isinstance(present, list) else len(present or ""))
         self._is_at_end |= not answer or (name in ("read", "readlines") and not args)
         if not request.is_logged:

@@ -27,7 +27,15 @@ _INLINE_BYTES = 32 << 10
 """What is larger goes to the object store..."""
 _MAX_TAPED_BYTES, _LATE_INLINE_BYTES = 16 << 20, 512
 """...as nearly all does once a step has put this much on its tape, since that moves between nodes in one piece."""
-_RUNNERS = "/branches.py", "/completions.py", "/processes.py", "/wakeups.py", "/overlap/", "/serving.py", "/performance.py"
+_RUNNERS = (
+    "/branches.py",
+    "/completions.py",
+    "/processes.py",
+    "/wakeups.py",
+    "/overlap/",
+    "/serving.py",
+    "/performance.py",
+)
 """These parts of the engine call the user's functions, and `os.remove` may be one."""
 _GO_BETWEENS = "_open_object", "_run_command", "_write_array"
 """Stand-ins that leave it to another to make the request."""

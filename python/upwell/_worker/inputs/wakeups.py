@@ -163,7 +163,9 @@ class _Order:
         if self._script:
             if rank := getattr(task := getattr(handle._callback, "__self__", None), "upwell_rank", None):
                 self._tasks[rank] = task
-            if self._postponed or (self._script[0].callbacks == self._callbacks and self._script[0].name in self._asked):
+            if self._postponed or (
+                self._script[0].callbacks == self._callbacks and self._script[0].name in self._asked
+            ):
                 return self._postponed.append(handle)
         self._callbacks += 1
         return run(handle)

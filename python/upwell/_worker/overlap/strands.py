@@ -49,6 +49,8 @@ class Strand:
     """Its preemption is recorded, but it keeps its turn until its trap springs."""
     is_long = False
     """It has had to yield, and from now on does so as often as any thread."""
+    debt: Callable[[], None] | None = None
+    """What a replay must wait for at its next synchronisation point."""
     blocked_at = 0.0
     tape: Tape | None = None
     """Has its inputs, unless it is a step, which has a tape of its own."""
@@ -160,6 +162,8 @@ class Strand:
         count, depth = self.point
         point = (count, depth + 1) if request is self.request and request is not True else (count + 1, 0)
         self.is_pinned, self.request = True, request
+        if self.debt:
+            self.pay_debt()
         if self.part.turns or self.turns.holder is not self or self.must_yield:
             self._catch_up(point)
         elif self.turns.is_wanted and may_yield and not point[1] and not self.is_finished:
@@ -170,6 +174,11 @@ class Strand:
         self.point = point
         if self.preempted_at:
             self.preempted_at = []
+
+    def pay_debt(self) -> None:
+        if debt := self.debt:
+            self.debt = None
+            debt()
 
     def go_on(self) -> None:
         """Back to the user's code."""

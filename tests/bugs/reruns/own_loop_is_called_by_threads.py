@@ -1,0 +1,35 @@
+# Bug R22: open, now and then.
+"""An actor's call runs a loop of its own, to which threads hand their results by `call_soon_threadsafe`. It replies
+with their order. After a node kill they come in another, and the actor is dead for good. It should go on."""
+
+import asyncio
+
+from _tools import *
+
+
+async def race():
+    def run_laps(number):
+        for _ in range(20):
+            time.sleep(0.0005)
+            loop.call_soon_threadsafe(order.append, number)
+
+    order, loop = [], asyncio.get_running_loop()
+    await asyncio.gather(*(asyncio.to_thread(run_laps, number) for number in range(4)))
+    return order
+
+
+@ray.remote
+class Judge:
+    def watch(self):
+        return asyncio.run(race())
+
+
+def main():
+    start()
+    judge = Judge.remote()
+    get([judge.watch.remote() for _ in range(10)])
+    kill(node_of("actors", "Judge"))
+    return differs(type(answer(judge.watch.remote(), 15)), list)
+
+
+run(main)
