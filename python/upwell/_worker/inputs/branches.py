@@ -149,7 +149,7 @@ def follow_handles() -> Callable[[Any], None]:
     real_run: Callable[[Any], None] = handle._run
 
     def run(self: Any) -> None:
-        order = getattr(self._loop, "upwell_order", None)
+        order = getattr(self._loop, "__dict__", {}).get("upwell_order")
         order.run(self) if order else run_handle(self)
 
     handle._run = run
