@@ -1,5 +1,5 @@
 # Bug R22: open, now and then.
-"""An actor's call runs a loop of its own, to which threads hand their results by `call_soon_threadsafe`. It replies
+"""A threaded actor's call runs a loop, to which threads hand their results by `call_soon_threadsafe`. It replies
 with their order. After a node kill they come in another, and the actor is dead for good. It should go on."""
 
 import asyncio
@@ -18,7 +18,7 @@ async def race():
     return order
 
 
-@ray.remote
+@ray.remote(max_concurrency=2)
 class Judge:
     def watch(self):
         return asyncio.run(race())
