@@ -10,4 +10,6 @@ A function's next copy is given the attributes that were set on the last, as in 
 
 **Tests.** `tests/bugs/extras/pool_initializer_is_not_seen.py` and `pool_initializer_marks_a_function.py`.
 
+Pools without an initialiser are the subject of [G60](G60-pool-forgets-between-chunks.md).
+
 **Cost.** Such a pool does not see what the driver assigns after it has first been sent, as in the standard library.

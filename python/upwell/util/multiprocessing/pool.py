@@ -36,23 +36,28 @@ class PoolActor:
 
     def __init__(self, setup: list[ObjectRef[tuple[Function, tuple[Any, ...]]]]) -> None:
         self._is_set_up = bool(setup)
+        scopes.share(follows_driver=not setup)
         if setup:
-            scopes.share()
             initializer, initargs = get(setup[0])
-            initializer(*initargs)
+            scopes.settle(initializer)(*initargs)
+            scopes.forget_arrivals()
 
     def __getstate__(self) -> dict[str, Any]:
         if self._is_set_up:
             raise pickle.PicklingError("what a pool's initialiser sets up is in no instance")
         return dict(vars(self))
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        PoolActor.__init__(self, [])
+
     def run(self, func: Function, calls: list[Iterable[Any]], kwargs: dict[str, Any]) -> list[Any]:
-        outcomes = []
+        func, outcomes = scopes.settle(func), []
         for args in calls:
             try:
                 outcomes.append(func(*args, **kwargs))
             except Exception as error:
                 outcomes.append(PoolTaskError(error, user_traceback(error)))
+        scopes.forget_arrivals()
         return outcomes
 
 
