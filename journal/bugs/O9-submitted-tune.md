@@ -27,7 +27,6 @@ Tests: the `submitted_*tune*.py` and `submitted_train_script_repeats_calls.py` i
 Cost: a search that had ended is loaded again by each replay, and its callbacks do not hear of its trials again. So a file that is
 cut back lacks what they wrote of those. `tune.run` starts from the beginning if it is given an `Experiment`.
 
-## Still open
-
-A script is still started afresh, and does again what it did before, if its run is in a thread that a library started, as `ThreadPool` does:
-`tests/bugs/commands/submitted_tune_script_searches_in_a_thread.py`. That thread would have to leave the history, as the main one does.
+**A thread that a library started,** as in `ThreadPool`, was still started afresh. Its piece of work is a branch of the script's step, and now leaves that for the run, as the main thread
+does. No savepoint is taken while any thread is in a run. Several may be at once, so a replay removes only the placement groups that were there before the first of them.
+Test: `submitted_tune_script_searches_in_a_thread.py`.

@@ -27,10 +27,10 @@ from upwell._native import Performer, Recorder, Spooler
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._script_output import Output
-from upwell.util.placement_group import _remove_libraries_groups
+from upwell.util.placement_group import _libraries_groups, _remove_groups
 
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterator
 
     from upwell._native import ObjectRef, Run
 
@@ -85,6 +85,10 @@ class Script:
         # With this beside its result, a script that has ended is never replayed.
         self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
         self._ending = threading.Lock()
+        self._counting = threading.Lock()
+        self.live_runs = 0
+        """Of Tune or Train. No savepoint is taken while there are any."""
+        self._older_groups: list[str] = []
         self._handled_signals: set[int] = set()
         self._own_signals: set[int] = set()
         signal.signal(STOP_SIGNAL, lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
@@ -123,7 +127,7 @@ class Script:
         from upwell._worker.inputs.outside import Request, save
         from upwell._worker.overlap.spawning import without_turns
 
-        if (run := thread.run) is None:
+        if (run := thread.run) is None and not Recorder.is_recording():
             return work()
         performer = Performer(self._session)
         if not (past := recall(_OUTSIDE)):
@@ -135,15 +139,17 @@ class Script:
         upwell.put(None)  # That goes to the log with it, as do the inputs that have led here.
 
         def work_for_no_step() -> Any:
-            thread.run = None  # So no savepoint is taken meanwhile.
+            thread.run, branch = None, Recorder.enter(None)
             performer.act_for(NO_STEP)
             try:
-                if past:
-                    self._session.warn_once(self.driver, "resumed", _RESUMED)
-                    _remove_libraries_groups()
-                return work()
+                with self._live_run() as older_groups:
+                    if past:
+                        self._session.warn_once(self.driver, "resumed", _RESUMED)
+                        _remove_groups(older_groups)
+                    return work()
             finally:
-                performer.act_for(run.id)
+                performer.act_for(run.id if run else None)
+                Recorder.enter(branch)
                 thread.run = run
 
         if ending and ending.is_logged:
@@ -153,6 +159,19 @@ class Script:
             ending.end(result)
             save()
         return result
+
+    @contextlib.contextmanager
+    def _live_run(self) -> Iterator[list[str]]:
+        """Gives the placement groups that belong to none of the runs that this process is making."""
+        with self._counting:
+            if not self.live_runs:
+                self._older_groups = _libraries_groups()
+            self.live_runs += 1
+        try:
+            yield self._older_groups
+        finally:
+            with self._counting:
+                self.live_runs -= 1
 
     def note_unreplayable(self) -> None:
         """So that a later attempt need not run as far as this to find that out."""
@@ -169,7 +188,7 @@ class Script:
             has_crashed = any(node["Alive"] and node["NodeID"] == self._began_on for node in upwell.nodes())
         brief_lives = self._brief_lives + has_crashed if is_brief else 0
         if brief_lives < _MAX_BRIEF_LIVES:
-            _remove_libraries_groups()
+            _remove_groups(_libraries_groups())
             thread.attachment = self._attachment
             self.end(0, is_orderly=False, successor=submit(*self._call, brief_lives))
 

@@ -167,11 +167,15 @@ def remove_placement_group(placement_group: PlacementGroup) -> None:
         session.get([session.kill(placement_group._ref, False)], None)
 
 
-def _remove_libraries_groups() -> None:
+def _libraries_groups() -> list[str]:
     """Those of this program, in any namespace. They would keep their bundles until it ends."""
     keys, own = attached().session.list_names(f"{_names.GROUP}:"), f"/{_LIBRARIES_PREFIX}{attached().program.job}-"
-    for key in [] if isinstance(keys, Failure) else keys:
-        if own in key and (found := _names.look_up(key)):
+    return [] if isinstance(keys, Failure) else [key for key in keys if own in key]
+
+
+def _remove_groups(keys: list[str]) -> None:
+    for key in keys:
+        if found := _names.look_up(key):
             remove_placement_group(_handle(*found))
 
 

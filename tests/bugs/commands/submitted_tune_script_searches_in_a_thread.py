@@ -1,4 +1,4 @@
-# Bug O9: open.
+# Bug O9: fixed.
 """A submitted script charges an account, and runs a search in a `ThreadPool`. Its node dies then, so
 it is started afresh, and charges again. The account should be charged once. Needs Ray's libraries."""
 

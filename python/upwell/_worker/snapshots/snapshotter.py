@@ -251,6 +251,8 @@ class Snapshotter:
 
     def _take(self, run: Run | None, *, is_rehearsal: bool = False) -> bool:
         """True in a restored process."""
+        if process.script and process.script.live_runs:
+            return False
         cursor = self.capturer.cursor() if run else b""
         if cursor is None:  # It has yet to get past its history.
             return False
