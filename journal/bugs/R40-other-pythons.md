@@ -10,6 +10,15 @@
 
 **Tests.** On 3.10, eleven of `tests/recovery/test_inputs.py` and `test_trust.py`'s `Analyst`. On 3.13, `pathlib` in `tests/test_standard_library.py`. `make test PYTHON=...` in a fresh clone runs them.
 
-From 3.12 these still differ in a worker, so that test fails there for `datetime` and `sqlite3`. `utcnow()` and some calls of SQLite give no `DeprecationWarning`, or give it for another line. A cursor with unread rows
-raises `SystemError`, and not `ProgrammingError`, if it is used after its connection is closed. A connection cannot be initialised twice. And 3.12.1 cannot pickle a chain of 1,500 objects, so such an actor has images.
+From 3.12 on, that test still failed for `datetime` and `sqlite3`, and `tests/recovery/test_state.py` on 3.12.1:
+
+| What | Cause and fix |
+|---|---|
+| A cursor with unread rows raised `SystemError` once its connection was closed | SQLite called back into Python as it let go of `random()`, which swallowed the exception that was on its way. There is no such callback now |
+| `utcnow()` and some calls of SQLite gave no `DeprecationWarning`, or gave it for our line | The real function is called from a frame that stands for the caller's (`sites.call_from`) |
+| A connection could not be initialised twice | 3.13 empties its slots then. They are put back |
+| A subinterpreter could not import `types` | It looks first in the folder of the process's script, where ours was. The launcher has a folder to itself |
+| 3.12.1 could not pickle an actor with a chain of 1,500 objects | Its limit on native calls is fixed, and is now raised for a checkpoint |
+
+A warning that SQLite's module gives for a statement to a file, such as that of a default adapter, still names our line.
 Python 3.14 was not tried.

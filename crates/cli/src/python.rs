@@ -5,7 +5,7 @@ use std::{ffi::OsString, path::PathBuf, process::Command};
 /// The interpreter that has the `upwell` package.
 pub struct Python {
     pub executable: PathBuf,
-    /// The package's `_launch.py`.
+    /// The package's `_launch/__init__.py`.
     pub launcher: PathBuf,
 }
 

@@ -7,6 +7,7 @@ loaded. Its stream is two pickles with one memo: the state, and then the sets an
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import pickle
 import sys
 from collections.abc import Iterable, Iterator
@@ -41,6 +42,7 @@ _ALWAYS_THERE = (
     (caches.__name__, "KEYWORD_MARK"),
     ("math", "nan"),
 )
+_NATIVE_DEPTH_OF_EARLY_3_12 = 1_500
 _DEEP_RECURSION_LIMIT = 12_000
 """The pickler takes about four levels for each link of a chain, and a small part of a thread's stack for all these."""
 
@@ -315,7 +317,13 @@ def _safe_recursion() -> contextlib.AbstractContextManager[None]:
 def _recursion_limit(depth: int) -> Iterator[None]:
     limit = sys.getrecursionlimit()
     sys.setrecursionlimit(depth)
+    # These count native calls apart, and allow too few. Each call that is left without having been entered adds one.
+    extra_depth = range(depth - _NATIVE_DEPTH_OF_EARLY_3_12 if (3, 12) <= sys.version_info < (3, 12, 2) else 0)
+    for _ in extra_depth:
+        ctypes.pythonapi.Py_LeaveRecursiveCall()
     try:
         yield
     finally:
+        for _ in extra_depth:
+            ctypes.pythonapi.Py_EnterRecursiveCall(b"")
         sys.setrecursionlimit(limit)

@@ -1,6 +1,7 @@
 """How each of Upwell's own Python processes is started.
 
 `python -m` would look for every module in the working directory first, where another user may have left one.
+This file is alone in its folder, since a subinterpreter looks there first.
 """
 
 import sys
@@ -15,14 +16,14 @@ def command(module: str, *arguments: str) -> list[str]:
 
 def _main() -> None:
     if not getattr(sys.flags, "safe_path", False):
-        del sys.path[0]  # This file's folder, whose `types` would hide the standard library's.
+        del sys.path[0]  # This file's folder.
     import importlib.util
     import os
     import runpy
 
     sys.path += [it for it in os.environ.get(FALLBACK_PATH, "").split(os.pathsep) if it and it not in sys.path]
     if importlib.util.find_spec("upwell") is None:  # Whoever started this had it by a path of their own.
-        sys.path.append(os.path.dirname(os.path.dirname(__file__)))
+        sys.path.append(os.path.dirname(os.path.dirname(os.path.dirname(__file__))))
     del sys.argv[0]
     runpy.run_module(sys.argv[0], run_name="__main__", alter_sys=True)
 
