@@ -9,11 +9,9 @@ One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`
 `exit()` in C code finishes the step too. So does `_exit()`, which runs no handler: the script's process makes its own copy of that
 function begin with a jump (`crates/python/src/script/traps.rs`). Test: `submit_reruns_script_that_exits_in_c.py`.
 
-The node learns the status too, but the session and the last of the output have ended with the process by then. A filter that traps the system
-call would pass to every program that the script starts, and could not be taken off.
+The jump needs x86-64 and glibc, and code that makes the system call itself, as Go's does, passes it by. A filter that traps the call would pass to every program that the script starts.
+So a script leaves a *will* with its node: its result, but for the status and the end of the output (`runtime/src/sessions/wills.rs`). If its process exits without having said that it
+is dying, the node fills those in and finishes the step. The node has the output's pipes open too, and the script empties them by `splice`, so no byte is only in its memory.
 
-## Still open
-
-The jump needs x86-64, glibc and a `/proc/self/mem` that can be written, and code that makes the system call itself, as Go's does, passes it by. Such
-an end is a crash, as before: `submit_reruns_script_that_exits_by_system_call.py`. Nothing in the process can see it but a filter. A fix would have the
-node finish the step, from the status and the output's files ([O16](O16-output-of-a-crash.md)). That has not been tried.
+Test: `submit_reruns_script_that_exits_by_system_call.py`. Cost: a round trip to the node as a script begins, and four of the node's descriptors while it runs. `Op::Will` is new.
+Where `splice` cannot write to the temporary folder, what was printed in the last microseconds may be lost.

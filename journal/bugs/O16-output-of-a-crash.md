@@ -19,8 +19,8 @@ machine, until the script ends (`_script_files.py`). If the job has failed, `wai
 
 Tests: `wait_lacks_output_of_crashed_job.py` and `wait_lacks_output_of_killed_job.py`.
 
-## Still open
+That was the last 64 MB of each stream, with no copy, so it was lost with its machine. Now the node finishes the step by the script's will ([O11](O11-script-os-exit.md)) if a crash or a kill
+was that of its last attempt. The result has all of that attempt's output and its signal, and is saved as any other. `upwell stop` has a second signal, with a native handler, for a script
+that stays in native code. The files are still read for a job that is stopped between two attempts, or whose last attempt died while it was being restored.
 
-That is the last 64 MB of each stream, from about the last savepoint on. `wait` says how much came before. It has no copy, so it is lost with its machine:
-`wait_lacks_output_of_crashed_job_on_lost_node.py`. What was printed in the instant before a SIGKILL may not have reached the file. A fix would save
-output in the cluster as it is printed, and keep it for as long as the job's error. That has not been tried.
+Tests: `wait_lacks_output_of_crashed_job_on_lost_node.py` and `wait_lacks_output_of_job_stopped_in_native_code.py`. Cost: after each crash the node reads the output that has not been saved, whether or not it is the last.

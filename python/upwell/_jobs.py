@@ -57,11 +57,15 @@ def wait(job: str, follower: Follower) -> int:
                 raise RayError(f"{job} is the ID of a value, but not of a job")
             result = ending.successor
     follower.finish(ending)
-    return bytes(ending.status)[0]
+    status, *crash = bytes(ending.status)
+    if crash:
+        cause = f", the last time of signal {crash[0]} ({signal.strsignal(crash[0])})" if crash[0] else ""
+        raise RayError(f"the script's worker died each time that it was run{cause}")
+    return status
 
 
 def _show_last_output(driver: str, follower: Follower) -> None:
-    """From the machine of the script's last attempt."""
+    """For a job that has ended between two attempts, from the machine of the last."""
     with contextlib.suppress(RayError):
         changes = _on_each_node(_script_files.last_change, driver)
         if any(changes.values()):
@@ -88,8 +92,10 @@ def stop(lines: list[str]) -> int:
     for kind, ref in work:
         if kind.startswith("script:"):
             _, node, pid = kind.split(":")
-            _asking = _on(node, _ask_to_stop).remote(int(pid))
-            upwell.wait([ref], timeout=_STOP_PATIENCE_S)
+            for number in _script.STOP_SIGNALS:
+                _asking = _on(node, _ask_to_stop).remote(int(pid), int(number))
+                if upwell.wait([ref], timeout=_STOP_PATIENCE_S)[0]:
+                    break
         if kind == "actor":
             endings.append(session.kill(ref, False))
         else:
@@ -101,9 +107,9 @@ def stop(lines: list[str]) -> int:
     return 0
 
 
-def _ask_to_stop(pid: int) -> None:
+def _ask_to_stop(pid: int, number: int) -> None:
     if os.getpgid(pid) == os.getpgrp():  # Otherwise it is ending by itself, or has ended.
-        os.kill(pid, _script.STOP_SIGNAL)
+        os.kill(pid, number)
 
 
 def sweep(driver: str) -> int:

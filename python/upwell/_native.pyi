@@ -39,7 +39,7 @@ not copies: the loan ends when the last is dropped, and they stay valid after th
 step, `refs` are already held on its lease. The engine's own `Value::done()` reads as `b""`."""
 
 def main(argv: list[str], launcher: str) -> int:
-    """Runs the `upwell` command and returns its exit status. `argv[0]` is the program's name. See `_launch.py`."""
+    """Runs the `upwell` command and returns its exit status. `argv[0]` is the program's name. See `_launch`."""
 
 def make_private_folder(folder: str) -> None:
     """Raises `OSError` if another user has any control of it."""
@@ -846,7 +846,7 @@ class Spooler:
         """How the step is finished, by `end_script`, by C's `exit` or `_exit`, or by a signal of its own.
 
         The buffers of `result` are then replaced by the status, as one byte, and by each file from its offset on.
-        `follower` is a driver and a topic.
+        The node is told too, in case the process ends some other way. `follower` is a driver and a topic.
         """
 
     @staticmethod

@@ -37,7 +37,8 @@ if TYPE_CHECKING:
 _SIGNALLED = 128
 """Plus the signal's number, as a shell has it."""
 _REQUESTS_TO_END = signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2
-STOP_SIGNAL = signal.SIGRTMIN + 6
+STOP_SIGNALS = signal.SIGRTMIN + 6, signal.SIGRTMIN + 7
+"""The second has a native handler, for a script that never comes back to Python."""
 _BRIEF_LIFE_S = 60
 _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
@@ -75,7 +76,7 @@ class SubmittedScript:
 
 
 class Script:
-    """Each way for the script to end makes its status the call's result. Any other end of a worker is a crash."""
+    """Each way for the script to end makes its status the call's result. Its node does that for a last crash."""
 
     def __init__(self, run: Run, path: str, source: str, argv: list[str], brief_lives: int) -> None:
         assert process.actor is not None
@@ -84,6 +85,7 @@ class Script:
         self._began_at, self._began_on = replayed(site_of(__name__, "began"), _now_and_here)
         # With this beside its result, a script that has ended is never replayed.
         self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
+        self._session.flush()  # The node has its will by now.
         self._ending = threading.Lock()
         self._counting = threading.Lock()
         self.live_runs = 0
@@ -91,7 +93,7 @@ class Script:
         self._older_groups: list[str] = []
         self._handled_signals: set[int] = set()
         self._own_signals: set[int] = set()
-        signal.signal(STOP_SIGNAL, lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
+        signal.signal(STOP_SIGNALS[0], lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
         _note_handlers(self._handled_signals)
         _stand_in_for_exits()
         process.snapshot_hooks.append(_EngineDescriptors())

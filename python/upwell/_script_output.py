@@ -42,7 +42,7 @@ class Ending(NamedTuple):
     """The first two fields are buffers, which are filled in once the interpreter has ended."""
 
     status: Any
-    """One byte."""
+    """One byte. If the script has crashed for the last time, another follows: its signal, or 0."""
     rests: list[Any]
     """Of stdout and stderr, after their pieces."""
     pieces: list[list[ObjectRef[bytes]]]

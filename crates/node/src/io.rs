@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 
 use upwell_protocol::events::LogEvent;
-use upwell_protocol::session::{Notice, Reply, Request};
+use upwell_protocol::session::{Finish, Notice, Reply, Request};
 use upwell_protocol::{
     BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Message, NodeInfo, PartialBlob, Peer, Piece, Purpose,
-    SessionId, Variables, Volume,
+    SessionId, TaskId, Variables, Volume,
 };
 pub use upwell_store::copies::Limits;
 
@@ -88,6 +88,7 @@ pub enum Input {
         /// By its exit status.
         is_own_doing: bool,
         left_replies_unread: bool,
+        last_result: Option<Box<LastResult>>,
     },
     /// What a worker has written to its descriptors, or how it has ended.
     Notice {
@@ -174,4 +175,13 @@ pub enum Output {
     Exit {
         outcome: String,
     },
+}
+
+/// What a dead worker's [will](upwell_protocol::session::Will) has come to. Its blob has been stored.
+#[derive(Debug)]
+pub struct LastResult {
+    pub step: TaskId,
+    pub finish: Finish,
+    /// Otherwise it has crashed, and this counts only if the step is not to be tried again.
+    pub has_exited: bool,
 }

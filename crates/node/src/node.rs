@@ -171,9 +171,11 @@ impl Node {
                     cx.notify(driver, notice);
                 }
             }
-            Input::WorkerDied { session, is_own_doing, left_replies_unread } => {
+            Input::WorkerDied { session, is_own_doing, left_replies_unread, last_result } => {
                 self.shards.testify(now, &mut self.commons, session, is_own_doing, left_replies_unread);
-                self.shards.handle_closed(now, &mut self.commons, session, true);
+                if !last_result.is_some_and(|it| self.shards.take_last_result(now, &mut self.commons, session, *it)) {
+                    self.shards.handle_closed(now, &mut self.commons, session, true);
+                }
             }
             Input::Closed { session, for_good } => self.shards.handle_closed(now, &mut self.commons, session, for_good),
         }

@@ -17,7 +17,7 @@ use crate::context::{Commons, Context};
 use crate::replay::{Inheritance, Product, Purpose};
 use crate::shard::{Reached, Shard};
 use crate::supervisor::{Supervisor, Verdict};
-use crate::{Output, Replay, Replayed, panics};
+use crate::{LastResult, Output, Replay, Replayed, panics};
 
 /// Callers' serials start anywhere below this, so that an ID from another cluster is unlikely to mean something here.
 const FIRST_SERIALS: u64 = 1 << 28;
@@ -290,6 +290,17 @@ impl Shards {
                 shard.reception().desk.executor.testimony.handle_end(worker, is_own_doing, is_behind)
             });
         }
+    }
+
+    /// Returns whether it counts. The shard then closes the session itself.
+    pub fn take_last_result(&mut self, now: Time, commons: &mut Commons, worker: SessionId, last: LastResult) -> bool {
+        let mut counts = false;
+        if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&worker) {
+            let take =
+                |shard: &mut Shard, cx: &mut Context| counts = shard.reception().take_last_result(cx, worker, last);
+            self.on_behalf_of(Some(worker), now, commons, id, take);
+        }
+        counts
     }
 
     pub fn handle_closed(&mut self, now: Time, commons: &mut Commons, session: SessionId, for_good: bool) {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::watch::Remark;
 use crate::{
-    CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, ShardId, Spec, TaskId,
-    Value, Yield,
+    BlobId, CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, ShardId, Spec,
+    TaskId, Value, Yield,
 };
 
 /// No [`Reply::Values`] has more, so that none is too large for a frame.
@@ -218,6 +218,30 @@ pub enum Op {
     KeepGpus(Vec<u32>),
     /// Accepts [`Reply::OfferDormancy`]. If the read with this number is still open, the worker is ended.
     AcceptDormancy(u64),
+    /// It takes the place of any earlier one. Only the runtime reads it.
+    Will(Box<Will>),
+}
+
+/// How a submitted script's node is to finish its step, if its process exits without a word or has crashed for the last
+/// time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Will {
+    pub step: TaskId,
+    /// Of the result. Its first buffer is the exit status, or for a crash 1 and the signal. The others are the output.
+    pub pickle: Bytes,
+    pub refs: Vec<ObjectId>,
+    /// An ID that is kept for the result.
+    pub blob: BlobId,
+    pub checkpoint: Option<Value>,
+    pub spools: [Spool; 2],
+}
+
+/// Two of a worker's descriptors. One stream of its output is in the file from `offset` on, and then in the pipe.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Spool {
+    pub pipe: i32,
+    pub file: i32,
+    pub offset: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,6 +320,7 @@ impl Op {
             | Op::AwaitRoom { .. }
             | Op::Abandon(_)
             | Op::AcceptDormancy(_)
+            | Op::Will(_)
             | Op::Describe
             | Op::Remark(_)
             | Op::KeepRecording { .. }

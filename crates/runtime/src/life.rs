@@ -295,7 +295,7 @@ impl<C: Core> Life<C> {
                 tokens::SESSIONS => self.sessions.notice(event),
                 tokens::EXITS => self.sessions.exited(event.token()),
                 tokens::PIPES => self.sessions.consoles.read(event.token(), event.is_read_closed(), &mut self.inbox),
-                tokens::TEMPLATE => self.sessions.read_reports(&mut self.inbox),
+                tokens::TEMPLATE => self.sessions.read_reports(&self.blobs, &mut self.inbox),
                 tokens::LOG_WRITTEN => writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?,
                 tokens::ALARM => self.alarm.rang(),
                 tokens::SIGNALS if signals::stop_request_count() == 1 => self.inbox.push(Input::Terminate),

@@ -1,4 +1,4 @@
-# Bug O16: open.
+# Bug O16: fixed.
 """A submitted script prints its progress, and crashes each time. Its machine is then lost. `upwell wait` shows the
 error, but none of the output. It should show both."""
 

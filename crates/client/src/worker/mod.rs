@@ -14,8 +14,8 @@ use std::mem;
 use std::time::{Duration, Instant};
 
 use upwell_link::frame::FRAME_LIMIT_BYTES;
-use upwell_protocol::session::{Finish, Op};
-use upwell_protocol::{Digest, Failure, INLINE_LIMIT_BYTES, Kind, Spec, Variables, codec};
+use upwell_protocol::session::{Finish, Op, Spool, Will};
+use upwell_protocol::{Digest, Failure, INLINE_LIMIT_BYTES, Kind, Spec, TaskId, Value, Variables, codec};
 use upwell_session::Context;
 
 use crate::state::State;
@@ -166,6 +166,22 @@ impl Worker<'_> {
         let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us, work_us };
         state.speak().finish(now, own, finish, blobs);
         author.contexts.set(Context::default());
+        Ok(())
+    }
+
+    /// The buffers of `result` are left to the node.
+    pub fn make_will(
+        self,
+        step: TaskId,
+        result: &Outgoing,
+        checkpoint: Option<&Outgoing>,
+        spools: [Spool; 2],
+    ) -> Result<(), Error> {
+        let checkpoint = checkpoint.map(|it| Value { refs: it.distinct_refs(), ..Value::inline(it.to_bytes()) });
+        let (pickle, refs, mut state) =
+            (result.stream.concat().into(), result.distinct_refs(), self.0.author.exchange.open()?);
+        let will = Will { step, pickle, refs, blob: state.session.next_id().blob(), checkpoint, spools };
+        state.speak().tell(None, Op::Will(will.into()));
         Ok(())
     }
 

@@ -11,8 +11,13 @@ use std::{fs, fs::File, mem, ptr, sync::Arc, thread, thread::JoinHandle, time::D
 use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::pipe::{SpliceFlags, splice};
 use upwell_client::{Host, Outgoing, Performer, Plain, Worker};
-use upwell_protocol::{CallerId, ObjectId, TaskId, session::Notice};
+use upwell_protocol::{
+    CallerId, ObjectId, TaskId,
+    session::{Notice, Spool},
+};
 
 use crate::{host::Interpreter, payload::Source, session::Session, text};
 
@@ -48,6 +53,12 @@ struct Stream {
 impl Stream {
     /// False once every writer has closed the pipe.
     fn pass_on(&self, buffer: &mut [u8]) -> bool {
+        // Each byte is then in one or the other, whenever the process ends. Not every file system can do it.
+        match splice(&self.pipe, None, &self.file, None, PIPE_BYTES, SpliceFlags::NONBLOCK) {
+            Ok(count) => return count > 0,
+            Err(Errno::AGAIN) => return true,
+            Err(_) => {}
+        }
         let Ok(count) = (&self.pipe).read(buffer) else { return true };
         let mut rest = &buffer[..count];
         while !rest.is_empty() {
@@ -72,6 +83,7 @@ impl Stream {
 
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Spooler {
+    descriptors: [(RawFd, RawFd); 2],
     running: Mutex<Option<(io::PipeWriter, JoinHandle<[Stream; 2]>)>>,
 }
 
@@ -85,7 +97,7 @@ impl Spooler {
             descriptors.map(|(pipe, file)| io::Result::Ok(Stream { pipe: copy(pipe)?, file: copy(file)? }));
         let (streams, (bell, rope)) = ([out?, err?], io::pipe()?);
         let thread = thread::Builder::new().name("upwell-spool".into()).spawn(move || spool(streams, &bell))?;
-        Ok(Spooler { running: Mutex::new(Some((rope, thread))) })
+        Ok(Spooler { descriptors, running: Mutex::new(Some((rope, thread))) })
     }
 
     fn stop(&self) {
@@ -111,6 +123,12 @@ impl Spooler {
         let copy = |payload| Source::new(Some(&client), payload).map(Payload::new);
         let (result, checkpoint) = (copy(result)?, checkpoint.map(copy).transpose()?);
         let spooler = this.clone().unbind();
+        let spools = [0, 1].map(|index| {
+            let (pipe, file) = spooler.get().descriptors[index];
+            Spool { pipe, file, offset: offsets[index] }
+        });
+        let state = checkpoint.as_ref().map(|it| it.outgoing(&it.buffers));
+        _ = Worker(&client).make_will(step, &result.outgoing(&[]), state.as_ref(), spools);
         let follower = (text::parse_id(&follower.0)?, follower.1);
         let earlier = ENDING.lock().replace(Ending { client, step, follower, spooler, offsets, result, checkpoint });
         if earlier.is_none() {
@@ -164,8 +182,10 @@ fn end(host: &impl Host, status: u8) -> ! {
 }
 
 fn end_trapped(status: u8) -> ! {
-    // What it leaves running is not ended with its worker.
-    _ = rustix::process::setpgid(None, None);
+    if !traps::is_stopped() {
+        // What it leaves running is not ended with its worker.
+        _ = rustix::process::setpgid(None, None);
+    }
     end(&Plain, status)
 }
 
@@ -298,6 +318,8 @@ impl Ending {
         let is_finished = finish().is_some();
         traps::note_finished();
         while is_finished && worker.next_order(&Plain).is_ok() {}
-        traps::exit_now(1)
+        // Not by an exit, whose status the node would take for the script's.
+        _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        traps::await_end()
     }
 }

@@ -18,17 +18,22 @@ const REQUESTS_TO_END: [c_int; 6] =
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
 /// One that has called `_exit` cannot go on, so the process then ends as if it had crashed.
 const EXIT_PATIENCE: Duration = Duration::from_secs(60);
+/// Beyond the first real-time signal. `_script.py` has it too.
+const STOP_NOW_SIGNAL: c_int = 7;
 const NO_STATUS: c_int = -1;
 
 /// A child has the same traps, and no part in the ending.
 static SCRIPT_PID: AtomicU32 = AtomicU32::new(0);
 static STATUS: AtomicI32 = AtomicI32::new(NO_STATUS);
 static IS_FINISHED: AtomicBool = AtomicBool::new(false);
+static IS_STOPPED: AtomicBool = AtomicBool::new(false);
 
 /// Also for a process that has been restored from an image.
 pub fn set() {
     if SCRIPT_PID.swap(process::id(), SeqCst) == 0 {
         OWN_SIGNALS.into_iter().chain(REQUESTS_TO_END).for_each(trap_signal);
+        // SAFETY: the handler has the signature that is asked for.
+        unsafe { libc::signal(libc::SIGRTMIN() + STOP_NOW_SIGNAL, handle_stop as *const () as libc::sighandler_t) };
     }
     #[cfg(target_arch = "x86_64")]
     trap_exit();
@@ -46,6 +51,10 @@ pub fn is_script() -> bool {
 /// Of the first end that has been trapped.
 pub fn status() -> Option<u8> {
     STATUS.load(SeqCst).try_into().ok()
+}
+
+pub fn is_stopped() -> bool {
+    IS_STOPPED.load(SeqCst)
 }
 
 pub fn note_finished() {
@@ -108,6 +117,12 @@ pub extern "C" fn handle_exit(status: c_int) -> ! {
         ask_to_end(status, EXIT_PATIENCE);
     }
     exit_now(status)
+}
+
+/// `upwell stop` has had no answer from Python.
+extern "C" fn handle_stop(_signal: c_int) {
+    IS_STOPPED.store(true, SeqCst);
+    _ = STATUS.compare_exchange(NO_STATUS, 1, SeqCst, SeqCst);
 }
 
 pub fn exit_now(status: c_int) -> ! {

@@ -270,6 +270,12 @@ impl Blobs {
             .add(move || mailbox.post(Event::Room { session, blob, buffer: store.shared_room(size_bytes) }));
     }
 
+    /// For other work that may have to make room.
+    pub fn aside(&self, work: impl FnOnce(&Store, &Mailbox) + Send + 'static) {
+        let (store, mailbox) = (self.store.clone(), self.mailbox.clone());
+        self.mover.chores.add(move || work(&store, &mailbox));
+    }
+
     /// Answered by [`Event::Loaded`].
     pub fn load(&self, session: SessionId, content: Arc<Content>) {
         let (store, mailbox) = (self.store.clone(), self.mailbox.clone());

@@ -45,6 +45,8 @@ struct Worker {
     /// Its actor, or its latest task.
     job: Option<Arc<Spec>>,
     is_dismissed: bool,
+    /// Its exit status is then its script's.
+    has_will: bool,
 }
 
 struct Pipe {
@@ -116,6 +118,10 @@ impl Consoles {
         self.workers.entry(pid).and_modify(|worker| worker.is_dismissed = true);
     }
 
+    pub fn note_will(&mut self, pid: u32) {
+        self.workers.entry(pid).and_modify(|worker| worker.has_will = true);
+    }
+
     /// `is_closed` once nobody is left to write to it.
     pub fn read(&mut self, token: Token, is_closed: bool, inbox: &mut Inbox) {
         let Some(pipe) = self.pipes.get_mut(&token) else { return };
@@ -163,14 +169,14 @@ impl Consoles {
     }
 
     fn handle_end(&mut self, pid: u32, status: ExitStatus, inbox: &mut Inbox) {
-        let Some(Worker { job, is_dismissed }) = self.workers.remove(&pid) else { return };
+        let Some(Worker { job, is_dismissed, has_will }) = self.workers.remove(&pid) else { return };
         let own: Vec<_> =
             self.pipes.iter().filter(|(_, it)| it.pid == pid && it.job.is_none()).map(|it| *it.0).collect();
         for token in own {
             self.pipes.entry(token).and_modify(|pipe| pipe.job = job.clone());
             self.read(token, false, inbox);
         }
-        if let Some(job) = job.filter(|_| !is_dismissed && !status.success()) {
+        if let Some(job) = job.filter(|_| !is_dismissed && status.code().is_none_or(|code| code != 0 && !has_will)) {
             let hint = match status.signal() {
                 Some(libc::SIGKILL) => ". If nobody sent that, the kernel did, for lack of memory",
                 _ => "",

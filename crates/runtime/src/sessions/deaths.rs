@@ -8,6 +8,8 @@ use std::process::ExitStatus;
 use upwell_node::Input;
 use upwell_protocol::{Duration, Map, SessionId, Time};
 
+use super::wills::OpenWill;
+use crate::blobs::Blobs;
 use crate::mailbox::Inbox;
 
 /// The template may have died too. The death is then taken for a kill.
@@ -16,17 +18,21 @@ const STATUS_PATIENCE: Duration = Duration::from_millis(500);
 const OWN_SIGNALS: [i32; 7] =
     [libc::SIGALRM, libc::SIGVTALRM, libc::SIGPROF, libc::SIGPIPE, libc::SIGXCPU, libc::SIGXFSZ, libc::SIGSYS];
 
-#[derive(Clone, Copy)]
 pub struct Death {
     pub session: SessionId,
     pub left_replies_unread: bool,
+    pub will: Option<Box<OpenWill>>,
 }
 
 impl Death {
-    pub fn report(self, status: Option<ExitStatus>, inbox: &mut Inbox) {
-        let Death { session, left_replies_unread } = self;
+    pub fn report(self, status: Option<ExitStatus>, blobs: &Blobs, inbox: &mut Inbox) {
+        let Death { session, left_replies_unread, will } = self;
         let is_own_doing = status.is_some_and(|it| it.signal().is_none_or(|signal| OWN_SIGNALS.contains(&signal)));
-        inbox.push(Input::WorkerDied { session, is_own_doing, left_replies_unread });
+        let died = move |last_result| Input::WorkerDied { session, is_own_doing, left_replies_unread, last_result };
+        match will {
+            Some(will) => blobs.aside(move |store, mailbox| mailbox.tell(died(will.settle(status, store, mailbox)))),
+            None => inbox.push(died(None)),
+        }
     }
 }
 
@@ -47,8 +53,8 @@ impl Deaths {
         self.0.retain(|_, (death, _)| death.session != session);
     }
 
-    pub fn poll(&mut self, now: Time, inbox: &mut Inbox) {
-        self.0.extract_if(|_, (_, until)| *until <= now).for_each(|(_, (death, _))| death.report(None, inbox));
+    pub fn poll(&mut self, now: Time, blobs: &Blobs, inbox: &mut Inbox) {
+        self.0.extract_if(|_, (_, until)| *until <= now).for_each(|(_, (death, _))| death.report(None, blobs, inbox));
     }
 
     pub fn deadline(&self) -> Option<Time> {

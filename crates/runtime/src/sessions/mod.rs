@@ -9,6 +9,7 @@ mod holdings;
 mod outbox;
 mod session;
 mod template;
+mod wills;
 
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -125,10 +126,10 @@ impl Sessions {
         }
     }
 
-    pub fn read_reports(&mut self, inbox: &mut Inbox) {
+    pub fn read_reports(&mut self, blobs: &Blobs, inbox: &mut Inbox) {
         for (pid, status) in self.consoles.read_reports(inbox) {
             if let Some(death) = self.deaths.take(pid) {
-                death.report(Some(status), inbox);
+                death.report(Some(status), blobs, inbox);
             } else {
                 let number = self.lines.iter().find(|(_, line)| line.state.pid == pid).map(|(number, _)| number);
                 number.and_then(|it| self.lines.get(it)).into_iter().for_each(|it| it.state.status = Some(status));
@@ -140,7 +141,7 @@ impl Sessions {
         for id in self.lines.take_unread().into_iter().map(SessionId) {
             let read = self.lines.read(id.0).map_err(Fault::from);
             if let Err(fault) = self.deliver(now, id, blobs, inbox).and(read) {
-                self.end(now, id, &fault, inbox);
+                self.end(now, id, &fault, blobs, inbox);
             }
         }
     }
@@ -161,6 +162,10 @@ impl Sessions {
                 _ if !matches!(session.role, Role::Driver | Role::Worker) => {}
                 ClientFrame::Request(request) => {
                     session.is_returning = false;
+                    session.note_request(&request.op);
+                    if let Op::Will(_) = request.op {
+                        self.consoles.note_will(session.pid);
+                    }
                     if let (Op::Finish(_), Some(pid)) = (&request.op, session.worker_pid()) {
                         session.note_finish();
                         self.consoles.finish_lines(pid, inbox);
@@ -286,13 +291,14 @@ impl Sessions {
         }
     }
 
-    fn end(&mut self, now: Time, id: SessionId, fault: &Fault, inbox: &mut Inbox) {
+    fn end(&mut self, now: Time, id: SessionId, fault: &Fault, blobs: &Blobs, inbox: &mut Inbox) {
         let Some(line) = self.lines.get(id.0) else { return };
         let Session { role, local, is_dismissed, is_returning, pid, status, engagement, .. } = line.state;
         // A socket that is closed with something in it is reset.
         let is_plain_end =
             matches!(fault, Fault::Link(upwell_link::Error::Io(it)) if it.kind() == io::ErrorKind::UnexpectedEof);
-        let death = Death { session: id, left_replies_unread: !is_plain_end || line.connection.wants_write() };
+        let left_replies_unread = !is_plain_end || line.connection.wants_write();
+        let death = Death { session: id, left_replies_unread, will: line.state.will.take() };
         self.remove(id);
         let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
         if !hung_up {
@@ -304,7 +310,7 @@ impl Sessions {
             Role::Worker if status.is_none() && engagement != Engagement::Idle => {
                 self.deaths.await_status(now, pid, death)
             }
-            Role::Worker => death.report(status, inbox),
+            Role::Worker => death.report(status, blobs, inbox),
             _ => {}
         }
     }
@@ -323,7 +329,7 @@ impl Sessions {
         for id in mem::take(&mut self.draining) {
             if self.pump(id, blobs) == Progress::WaitingForRepair {
                 match stranded.get(&id).copied().unwrap_or(now + REPAIR_PATIENCE) {
-                    until if until <= now => self.give_up(now, id, inbox),
+                    until if until <= now => self.give_up(now, id, blobs, inbox),
                     until => drop(self.stranded.insert(id, until)),
                 }
             }
@@ -333,21 +339,21 @@ impl Sessions {
                 worker.set_niceness(niceness);
             }
         }
-        self.deaths.poll(now, inbox);
+        self.deaths.poll(now, blobs, inbox);
         self.template.poll(now);
         if let Some(reports) = self.template.new_reports.take() {
             self.consoles.listen_to(reports);
         }
     }
 
-    fn give_up(&mut self, now: Time, id: SessionId, inbox: &mut Inbox) {
+    fn give_up(&mut self, now: Time, id: SessionId, blobs: &Blobs, inbox: &mut Inbox) {
         match self.lines.get(id.0).filter(|line| line.state.role == Role::Worker) {
             Some(line) => {
                 warn!("a worker is ended: {}", Fault::BlobLost);
                 line.state.outbox = Outbox::default();
                 self.dismiss(id);
             }
-            None => self.end(now, id, &Fault::BlobLost, inbox),
+            None => self.end(now, id, &Fault::BlobLost, blobs, inbox),
         }
     }
 

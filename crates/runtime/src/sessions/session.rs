@@ -4,13 +4,14 @@ use std::process::ExitStatus;
 
 use upwell_link::cores::{ACTOR_SLICE, TASK_SLICE};
 use upwell_node::Input;
-use upwell_protocol::session::Reply;
+use upwell_protocol::session::{Op, Reply};
 use upwell_protocol::wire::Hello;
 use upwell_protocol::{Duration, Kind, SessionId, Time};
 
 use super::holdings::Holdings;
 use super::outbox::Outbox;
 use super::template::Template;
+use super::wills::OpenWill;
 use crate::mailbox::{Inbox, News};
 use crate::os::process::Process;
 
@@ -25,6 +26,7 @@ pub struct Session {
     pub pid: u32,
     /// Of a worker whose template has been heard before the end of its socket.
     pub status: Option<ExitStatus>,
+    pub will: Option<Box<OpenWill>>,
     pub holdings: Holdings,
     pub outbox: Outbox,
     /// The node has had it killed, so its death is not its own fault.
@@ -65,6 +67,16 @@ impl Session {
             Reply::Run(_) | Reply::Bundle(_) if self.engagement == Engagement::Idle => Engagement::Task,
             _ => return,
         };
+    }
+
+    pub fn note_request(&mut self, op: &Op) {
+        match (op, &mut self.will) {
+            (Op::Will(will), open) if self.role == Role::Worker => {
+                *open = OpenWill::new((**will).clone(), self.pid, open.take())
+            }
+            (Op::Dying, Some(will)) => will.has_crashed = true,
+            _ => {}
+        }
     }
 
     pub fn note_finish(&mut self) {

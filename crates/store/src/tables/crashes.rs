@@ -49,6 +49,13 @@ pub(super) struct Deaths {
     pub has_gone_back: bool,
 }
 
+impl Deaths {
+    fn after(self, outputs: u64) -> Self {
+        let is_progress = outputs > self.furthest && !self.has_gone_back;
+        if is_progress { Deaths { furthest: outputs, ..Deaths::default() } } else { self }
+    }
+}
+
 pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }: Crash) {
     let job = d.tables.jobs.named(id);
     job.count_restart();
@@ -95,9 +102,7 @@ fn deaths_of(job: &mut Job, index: u64) -> &mut Deaths {
 fn strike(d: &mut Delivery, id: StepId, outputs: u64, may_blame_inputs: bool) {
     let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| job.is_open(id.index)) else { return };
     let deaths = deaths_of(job, id.index);
-    if outputs > deaths.furthest && !deaths.has_gone_back {
-        *deaths = Deaths { furthest: outputs, ..Deaths::default() };
-    }
+    *deaths = deaths.after(outputs);
     if !(may_blame_inputs && is_spared_by_its_inputs(d, id, outputs)) {
         charge(d, id, |function, crashes| match id.index {
             0 => Failure::WorkerCrashed { function, crashes },
@@ -151,6 +156,12 @@ fn is_spared_by_its_inputs(d: &mut Delivery, StepId { job: id, index }: StepId, 
 }
 
 impl Job {
+    /// Whether the step would fail if its worker died now, having made so many outputs.
+    pub fn is_last_attempt(&self, index: u64, outputs: u64) -> bool {
+        let deaths = self.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
+        deaths.map_or(0, |deaths| deaths.after(outputs).charged) >= max_retries(self, index)
+    }
+
     /// Whether the step's next attempt is to be shown its marker.
     pub fn sees_marker(&self, index: u64) -> bool {
         let deaths = self.annex.as_ref().and_then(|annex| annex.deaths.get(&index));

@@ -36,6 +36,8 @@ pub(crate) struct Caller {
     pub has_told_of_wait: bool,
     /// The last of its tasks whose results lineage would not be sure to bring back.
     pub unrepeatable: Option<TaskId>,
+    /// Its process has ended, and its session lasts only until its backlog has been served.
+    pub is_dead: bool,
 }
 
 impl Caller {
@@ -58,6 +60,7 @@ impl Caller {
             short_since: None,
             has_told_of_wait: false,
             unrepeatable: None,
+            is_dead: false,
         }
     }
 }

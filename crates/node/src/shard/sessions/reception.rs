@@ -12,10 +12,11 @@ use super::callers::Callers;
 use super::quota::{self, Burst, QuotaTimer, Ruling};
 use super::reads::ReadId;
 use super::requests::{Desk, is_repeat};
-use crate::Output;
 use crate::context::Context;
+use crate::shard::execution::recording;
 use crate::shard::log::{Deferred, Mark, ProvisionalBlobs, Waiter, retention};
 use crate::shard::upkeep::price;
+use crate::{LastResult, Output};
 
 /// Of one request. To begin copying them takes some tens of microseconds each, all in one turn.
 const BLOBS_COPIED_AT_ONCE: usize = 2048;
@@ -128,9 +129,33 @@ impl Reception<'_> {
         }
     }
 
+    /// Returns whether it counts. It is then served in its turn, as the worker's own would have been.
+    pub fn take_last_result(&mut self, cx: &mut Context, session: SessionId, last: LastResult) -> bool {
+        let (Desk { ledger, executor, keeper, .. }, LastResult { step, finish, has_exited }) = (&mut self.desk, last);
+        let request = Request { number: u64::MAX, within: Some(step), confirm: false, op: Op::Finish(finish) };
+        let attempt = executor.attempt(session, Some(step)).filter(|attempt| {
+            let job = ledger.tables().job(attempt.step.job).filter(|job| job.is_open(attempt.step.index));
+            job.is_some_and(|job| has_exited || job.is_last_attempt(attempt.step.index, attempt.outputs))
+        });
+        let Some((attempt, caller)) = attempt.zip(self.callers.get(session)) else {
+            blobs_of(&request).into_iter().for_each(|blob| keeper.let_go(ledger, blob));
+            return false;
+        };
+        if !has_exited {
+            recording::keep_last_crash(cx, ledger.tables(), attempt.step);
+        }
+        caller.is_dead = true;
+        self.handle_request(cx, session, request);
+        true
+    }
+
     pub fn serve_backlog(&mut self, cx: &mut Context, session: SessionId) {
         while let Some(caller) = self.callers.get(session) {
             let Desk { ledger, executor, reads, .. } = &mut self.desk;
+            if caller.is_dead && caller.backlog.is_empty() {
+                cx.outbox.push(Output::Close(session));
+                return self.detach(cx, session, true);
+            }
             let Some(request) = caller.backlog.front_mut() else { return };
             if caller.driver && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));

@@ -168,7 +168,7 @@ impl Desk<'_> {
             Op::Pin(object) => self.ledger.commit(cx, Record::Pin { by, object }),
             Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
             Op::Consume { task, count } => self.ledger.commit(cx, Record::Consume { by, task, count }),
-            Op::Unrepeatable | Op::AcceptDormancy(_) => {}
+            Op::Unrepeatable | Op::AcceptDormancy(_) | Op::Will(_) => {}
             Op::Flush => {}
 
             Op::Get(objects) => {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::Notice;
-use upwell_protocol::{Blob, Map, NodeId, ObjectId, Set, Spec, TaskId, Value};
+use upwell_protocol::{Blob, CallerId, Map, NodeId, ObjectId, Set, Spec, TaskId, Value};
 use upwell_store::tables::{Crash, During, Job, Record, Step, StepId, Tables};
 
 pub use self::player::{Cue, Player};
@@ -58,13 +58,23 @@ pub(super) fn record_crash(cx: &mut Context, ledger: &mut Ledger, job: TaskId, c
     let driver = ledger.tables().job(job).map(|job| job.spec().driver);
     ledger.commit(cx, Record::Crash { job, crash });
     if let Some((recording, driver)) = recording.zip(driver).filter(|_| during.is_some_and(|it| !is_open(ledger, it))) {
-        if recording.past.is_ok() {
-            let text =
-                format!("upwell: to run it again under a debugger: upwell replay {}\n", recording.failed.result(0));
-            cx.notify(driver, Notice::Stderr { source: recording.subject.clone(), text });
-        }
-        cx.outbox.push(Output::Keep(recording.into()));
+        keep(cx, recording, driver);
     }
+}
+
+/// The same for a step that its worker's will is about to finish.
+pub(crate) fn keep_last_crash(cx: &mut Context, tables: &Tables, step: StepId) {
+    if let Some((recording, job)) = Recording::of(cx, tables, step, None, "crash".into()).zip(tables.job(step.job)) {
+        keep(cx, recording, job.spec().driver);
+    }
+}
+
+fn keep(cx: &mut Context, recording: Recording, driver: CallerId) {
+    if recording.past.is_ok() {
+        let text = format!("upwell: to run it again under a debugger: upwell replay {}\n", recording.failed.result(0));
+        cx.notify(driver, Notice::Stderr { source: recording.subject.clone(), text });
+    }
+    cx.outbox.push(Output::Keep(recording.into()));
 }
 
 impl Recording {
