@@ -22,8 +22,16 @@ At first a borrower's worker was just ended, so an actor that met no failure was
 that is suspended does, unless it is still busy seven seconds after the driver's return. The lender waits a second longer for that. An actor that is to be suspended is also asked once more if it had passed over its last
 order as not worth an image, since it left without one.
 
+**Groups lend and give back too.** A node notes the bundles that a suspended group gave up, and the groups that it has seated since. Once the driver is back it asks each lending group's owner whether
+that still lacks room. A group that is in a lender's way has its actors suspended, and gives its bundles here back once its tasks have ended, or after seven seconds, when they are run again later.
+At first it then competed with the lender as an equal, and always won. So it now counts as never having been whole.
+
+The test is `another_programs_group_keeps_a_suspended_ones_gpu.py`, which has an actor behind a group, a group behind an actor, and a group behind a group. Format: `Decision::OfferRoom` and `GiveBack`.
+
 ## Still open
 
-Nothing is taken back from a group that was placed while the first was suspended (`another_programs_group_keeps_a_suspended_ones_gpu.py`), nor from an actor with `recovery="restart"`,
-which would lose its state. Room that is not yet enough for a displaced group is not kept for it, and a waiting actor may take a group's room. Removing the other, or adding a node, ends the wait.
-What is left to try is to have the node ask such a group's owner to yield its bundles.
+Nothing is taken back from an actor with `recovery="restart"` (`restarting_actor_keeps_a_suspended_ones_gpu.py`), nor from a group in which one is running, or a task with `max_retries=0`. Removing the other, or adding a node, ends the wait.
+
+No rule can serve both. Until it returns, a frozen driver looks just like a dead one. If the room is not lent, the newcomer waits an hour for a driver that is dead, as every second run of a script would.
+If it is lent and taken back, the newcomer loses state that it cannot get again, though it met no failure. What is left is that the driver which froze waits, and loses nothing.
+For the same reason room that is not yet enough for a displaced group is not kept for it, since the rest may never come.

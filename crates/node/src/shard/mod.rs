@@ -237,6 +237,7 @@ impl Shard {
                     self.place(cx, group.task);
                 }
             }
+            Effect::RoomDeclined(group) => self.suspension.handle_declined(group),
             Effect::AbsencesChanged => self.suspension.hurry(cx.now),
             Effect::Departed(driver) => self.census.begin(cx.now, driver),
             Effect::Polled(driver, poll) => Census::answer(cx, ledger, driver, poll),
@@ -269,7 +270,8 @@ impl Shard {
 
     fn settle_seats(&mut self, cx: &mut Context, group: GroupId) {
         let unseated = if self.seats.are_closing(&self.ledger, group) { self.unseat(cx, group) } else { Vec::new() };
-        self.seats.settle(cx, &mut self.ledger, &mut self.executor.staffing.local, group);
+        let is_welcome = !self.suspension.is_recalled(group.task);
+        self.seats.settle(cx, &mut self.ledger, &mut self.executor.staffing.local, group, is_welcome);
         self.placer.handle_group(cx, &mut self.ledger, &mut self.executor, group);
         unseated.into_iter().for_each(|job| self.place(cx, job));
     }
@@ -354,6 +356,7 @@ impl Shard {
                 suspension::Step::Evict(actor, worker) => self.evict(cx, actor, worker),
                 suspension::Step::Pump(actor) => self.executor.pump(cx, &mut self.ledger, &mut self.keeper, actor),
                 suspension::Step::Place(job) => self.place(cx, job),
+                suspension::Step::Settle(group) => self.settle_seats(cx, group),
             }
         }
     }

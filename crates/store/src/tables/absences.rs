@@ -37,6 +37,10 @@ impl Absences {
         self.0.values().flat_map(|absence| absence.groups.iter().copied())
     }
 
+    pub fn driver_of(&self, group: GroupId) -> Option<CallerId> {
+        self.0.iter().find(|(_, absence)| absence.groups.contains(&group)).map(|(driver, _)| *driver)
+    }
+
     /// Whether the job is an idle actor of an absent driver's program, which could be brought back as it is.
     pub fn may_suspend(&self, job: &Job) -> bool {
         let is_restorable = || job.group().is_none() && !job.spec().keeps_no_history();

@@ -25,7 +25,7 @@ pub type Round = u32;
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Plan {
     round: Round,
-    /// It has had all of its bundles at some time.
+    /// It has had all of its bundles at some time, and not only on loan.
     was_whole: bool,
     /// By bundle. Those that are missing are vacant.
     sites: BTreeMap<u32, Site>,
@@ -63,10 +63,14 @@ pub enum Decision {
     Yield,
     Grant(Round),
     Refuse(Round),
+    /// The bundles of this round were on loan. The group then waits behind those that have lost theirs.
+    GiveBack(Round),
     /// There are jobs in the group here, so this shard must hear of its end.
     Watch,
     /// There is work in the group here, so it must not be suspended.
     Need,
+    /// This node has lent the group's room, and will take that back unless the group has no use for it.
+    OfferRoom,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,16 +79,28 @@ pub(super) enum Note {
     Granted(Round),
     /// The node has refused, or its promise has lapsed.
     Vacated(Round),
+    GivenBack(Round),
     Open(Round),
     Release(Round),
     Watch,
     Needed,
     Ended,
+    RoomOffered,
+    RoomDeclined,
 }
 
 impl Groups {
     pub fn reservations(&self, group: GroupId) -> impl Iterator<Item = (Round, &Reservation)> {
         self.reservations.range((group, 0)..=(group, Round::MAX)).map(|((_, round), it)| (*round, it))
+    }
+
+    /// What this node has promised to each group.
+    pub fn reserved(&self) -> BTreeMap<GroupId, Resources> {
+        let mut reserved = BTreeMap::<_, Resources>::new();
+        for ((group, _), reservation) in self.reservations.iter().filter(|(_, it)| it.stage != Stage::Asked) {
+            reservation.bundles.iter().for_each(|(_, resources)| reserved.entry(*group).or_default().add(resources));
+        }
+        reserved
     }
 
     /// Where the open bundles are, of a group that this shard owns.
@@ -136,8 +152,13 @@ pub(super) fn decide(d: &mut Delivery, group: GroupId, decision: Decision) {
             reservations.remove(&(group, round));
             Note::Vacated(round)
         }
+        Decision::GiveBack(round) => {
+            reservations.remove(&(group, round));
+            Note::GivenBack(round)
+        }
         Decision::Watch => Note::Watch,
         Decision::Need => Note::Needed,
+        Decision::OfferRoom => Note::RoomOffered,
     };
     tell(d, [group.owner()], group, note);
 }
@@ -166,13 +187,24 @@ fn give_way(d: &mut Delivery, group: GroupId) {
 
 pub(super) fn read(d: &mut Delivery, from: ShardId, group: GroupId, note: Note) {
     let is_alive = spec(d.tables, group).is_some();
+    let lacks_room =
+        |tables: &Tables| spec(tables, group).is_some_and(|it| tables.groups.layout(group, it).contains(&None));
+    if matches!(note, Note::RoomOffered) && !lacks_room(d.tables) {
+        return tell(d, [from], group, Note::RoomDeclined);
+    }
     let Groups { plans, reservations } = &mut d.tables.groups;
     match note {
         Note::Granted(round) => return granted(d, group, from, round),
         Note::Vacated(round) => return vacate(d, group, from, round),
+        Note::GivenBack(round) => {
+            plans.entry(group).and_modify(|plan| plan.was_whole = false);
+            return vacate(d, group, from, round);
+        }
         Note::Watch if is_alive => return plans.entry(group).or_default().watchers.extend([from]),
         Note::Watch => return tell(d, [from], group, Note::Ended),
         Note::Needed => return d.effects.push(Effect::GroupNeeded(group)),
+        Note::RoomOffered => return,
+        Note::RoomDeclined => return d.effects.push(Effect::RoomDeclined(group)),
         Note::Ended => return ended(d, group),
         Note::Reserve(round, bundles) => {
             _ = reservations.insert((group, round), Reservation { bundles, stage: Stage::Asked })

@@ -130,6 +130,8 @@ pub enum Effect {
     Disbanded(GroupId),
     /// Some shard has work for this group of an absent driver's.
     GroupNeeded(GroupId),
+    /// The group is whole or has ended, and so has no use for the room that it once had here.
+    RoomDeclined(GroupId),
     AbsencesChanged,
     /// A driver that made actors has gone.
     Departed(CallerId),

@@ -47,13 +47,20 @@ impl Seats {
     }
 
     /// Answers what has been asked, opens what is to be opened, and lets go of the rest.
-    pub fn settle(&mut self, cx: &mut Context, ledger: &mut Ledger, local: &mut Local, group: GroupId) {
+    pub fn settle(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        local: &mut Local,
+        group: GroupId,
+        is_welcome: bool,
+    ) {
         let mut held = self.held.remove(&group).unwrap_or_default();
         let due: BTreeMap<_, _> = ledger.tables().groups().reservations(group).map(|(n, it)| (n, it.clone())).collect();
         for (_, gone) in held.extract_if(.., |round, _| !due.contains_key(round)) {
             local.release(seats(group, &gone), gone.stage == Stage::Open);
         }
-        let is_willing = ledger.shard.home() == cx.me() && cx.view.working(cx.me()).is_some();
+        let is_willing = is_welcome && ledger.shard.home() == cx.me() && cx.view.working(cx.me()).is_some();
         for (round, due) in due {
             match (held.get(&round).map(|held| held.stage), due.stage) {
                 (None, _) if is_willing && local.reserve(seats(group, &due)) => {

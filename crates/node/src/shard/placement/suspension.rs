@@ -43,17 +43,22 @@ pub(crate) struct Suspension {
     suspended: BTreeSet<TaskId>,
     /// The actors that had workers at the last look.
     hosted: BTreeSet<TaskId>,
+    /// What each group had here then.
+    reserved: BTreeMap<GroupId, Resources>,
+    /// The drivers of those whose drivers were absent.
+    absent_drivers: BTreeMap<GroupId, CallerId>,
     /// For each driver, what has become of the room that its actors gave up on this node.
     loans: BTreeMap<CallerId, Loan>,
 }
 
-/// Waiting actors may take the room of a driver's suspended ones, but must give it back when it returns.
+/// Waiting actors and groups may take the room of a driver's suspended ones, but must give it back when it returns.
 #[derive(Default)]
 struct Loan {
     lenders: BTreeSet<TaskId>,
+    lending_groups: BTreeMap<GroupId, Resources>,
     /// Those that have got their workers here since.
     borrowers: BTreeSet<TaskId>,
-    /// The same for other programs' actors. Those that are in the lenders' way become borrowers.
+    /// The same for other programs' actors, and for groups. Those that are in the lenders' way become borrowers.
     strangers: BTreeSet<TaskId>,
     /// Once the driver is back, the borrowers are kept suspended until the lenders have started, or until then.
     recalled_until: Option<Time>,
@@ -61,16 +66,19 @@ struct Loan {
 
 impl Loan {
     /// As few as will make room for the lenders, and none if that cannot be done.
-    fn recall_from_strangers(&mut self, ledger: &Ledger, executor: &Executor) {
+    fn recall_from_strangers(&mut self, ledger: &Ledger, executor: &Executor, reserved: &BTreeMap<GroupId, Resources>) {
         let job_of = |actor: &TaskId| ledger.tables().job(*actor).filter(|job| job.spec().group().is_none());
         let (mut needs, mut room) = (Resources::default(), executor.staffing.local.load().capacity.clone());
         self.lenders.iter().filter_map(job_of).for_each(|job| needs.add(&job.demand().resources));
-        let mut in_the_way = Vec::new();
-        for actor in std::mem::take(&mut self.strangers) {
-            let Some((job, host)) = job_of(&actor).zip(executor.hosts.get(&actor)) else { continue };
-            room.add(&job.demand().resources);
-            in_the_way.push((host, &job.demand().resources));
-        }
+        self.lending_groups.values().for_each(|resources| needs.add(resources));
+        let held_by = |id: &TaskId| match reserved.get(&id.group()) {
+            Some(held) => running_in(ledger, executor, id.group()).all(can_be_stopped).then_some(held),
+            None => job_of(id).filter(|_| executor.hosts.contains_key(id)).map(|job| &job.demand().resources),
+        };
+        // What is on its way out counts as room.
+        self.borrowers.iter().filter_map(held_by).for_each(|held| room.add(held));
+        let mut in_the_way = Vec::from_iter(self.strangers.iter().filter_map(|id| Some((*id, held_by(id)?))));
+        in_the_way.iter().for_each(|(_, held)| room.add(held));
         in_the_way.retain(|(_, held)| {
             let mut without = room.clone();
             without.subtract(held);
@@ -80,8 +88,27 @@ impl Loan {
             }
             !is_spared
         });
-        self.borrowers.extend(in_the_way.iter().map(|(host, _)| host.job));
+        for (id, _) in in_the_way {
+            self.strangers.remove(&id);
+            self.borrowers.insert(id);
+            let actors = running_in(ledger, executor, id.group()).filter(|job| job.actor.is_some());
+            self.borrowers.extend(actors.map(|job| job.spec().id));
+        }
     }
+
+    fn is_over(&self) -> bool {
+        self.lenders.is_empty() && self.lending_groups.is_empty()
+    }
+}
+
+fn running_in<'a>(ledger: &'a Ledger, executor: &Executor, group: GroupId) -> impl Iterator<Item = &'a Job> {
+    let ready = ledger.tables().ready_jobs_in(group).into_iter();
+    ready.filter(|job| executor.worker_of(*job).is_some()).filter_map(|job| ledger.tables().job(job))
+}
+
+/// Whether it could go on later as if it had not been.
+fn can_be_stopped(job: &Job) -> bool {
+    if job.actor.is_some() { !job.spec().keeps_no_history() } else { job.demand().max_retries > 0 }
 }
 
 /// What the shard is to do.
@@ -91,6 +118,8 @@ pub(crate) enum Step {
     /// The actor's `is_suspending` has changed.
     Pump(TaskId),
     Place(TaskId),
+    /// The group's bundles here have been given up.
+    Settle(GroupId),
 }
 
 impl Suspension {
@@ -108,7 +137,7 @@ impl Suspension {
         is_suspended
     }
 
-    fn is_recalled(&self, actor: TaskId) -> bool {
+    pub fn is_recalled(&self, actor: TaskId) -> bool {
         self.recalled_until(actor).is_some()
     }
 
@@ -120,6 +149,10 @@ impl Suspension {
     pub fn handle_needed(&mut self, now: Time, group: GroupId) -> bool {
         self.needed_at.entry(group).and_modify(|at| *at = now);
         self.suspended.remove(&group.task)
+    }
+
+    pub fn handle_declined(&mut self, group: GroupId) {
+        self.loans.values_mut().for_each(|loan| _ = loan.lending_groups.remove(&group));
     }
 
     pub fn hurry(&mut self, now: Time) {
@@ -140,6 +173,7 @@ impl Suspension {
         self.look_at_loans(cx.now, ledger, executor);
         let mut steps = self.look_at_actors(cx.now, ledger, executor);
         self.look_at_groups(cx, ledger, executor);
+        steps.extend(self.recall_from_groups(cx, ledger, executor));
         let is_over = ledger.tables().absences().is_empty() && self.loans.is_empty();
         self.look_at = (!is_over).then_some(cx.now + LOOK_GAP);
         let tables = ledger.tables();
@@ -156,7 +190,19 @@ impl Suspension {
     fn look_at_loans(&mut self, now: Time, ledger: &Ledger, executor: &Executor) {
         let tables = ledger.tables();
         let before = std::mem::replace(&mut self.hosted, executor.hosts.keys().copied().collect());
+        let reserved_before = std::mem::replace(&mut self.reserved, tables.groups().reserved());
+        for (group, held) in reserved_before.iter().filter(|(group, _)| !self.reserved.contains_key(group)) {
+            if let Some(loan) = self.absent_drivers.get(group).map(|driver| self.loans.entry(*driver).or_default())
+                && !loan.borrowers.contains(&group.task)
+            {
+                loan.lending_groups.insert(*group, held.clone());
+            }
+        }
+        self.absent_drivers =
+            self.reserved.keys().filter_map(|it| Some((*it, tables.absences().driver_of(*it)?))).collect();
         self.loans.retain(|driver, loan| {
+            let new_groups = self.reserved.keys().filter(|group| !reserved_before.contains_key(group));
+            loan.strangers.extend(new_groups.filter(|it| loan.lending_groups.remove(it).is_none()).map(|it| it.task));
             let could_give_back = |actor: &&TaskId| {
                 tables.job(**actor).map(Job::spec).is_some_and(|spec| {
                     let has_room = spec.demand().is_some_and(|demand| demand.resources != Resources::default());
@@ -169,15 +215,33 @@ impl Suspension {
                 (if is_own { &mut loan.borrowers } else { &mut loan.strangers }).insert(*actor);
             }
             loan.lenders.retain(|id| !self.hosted.contains(id) && tables.job(*id).is_some_and(|job| !job.is_dead()));
-            if loan.lenders.is_empty() || tables.absences().drivers().any(|absent| absent == *driver) {
-                return !loan.lenders.is_empty();
+            if loan.is_over() || tables.absences().drivers().any(|absent| absent == *driver) {
+                return !loan.is_over();
             }
             let until = *loan.recalled_until.get_or_insert(now + RECALL_PATIENCE);
             if until <= now + (RECALL_PATIENCE - STRANGERS_GRACE) {
-                loan.recall_from_strangers(ledger, executor);
+                loan.recall_from_strangers(ledger, executor, &self.reserved);
             }
             now < until
         });
+    }
+
+    /// A group gives its bundles back once its actors have been suspended and its tasks have ended, or when that is overdue.
+    fn recall_from_groups(&self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) -> Vec<Step> {
+        for loan in self.loans.values().filter(|loan| loan.recalled_until.is_some()) {
+            loan.lending_groups.keys().for_each(|group| ledger.commit(cx, Record::Group(*group, Decision::OfferRoom)));
+        }
+        let mut steps = Vec::new();
+        for &group in self.reserved.keys() {
+            let Some(until) = self.recalled_until(group.task) else { continue };
+            let is_overdue = until <= cx.now + LENDERS_START;
+            if running_in(ledger, executor, group).all(|job| is_overdue && can_be_stopped(job)) {
+                let rounds = Vec::from_iter(ledger.tables().groups().reservations(group).map(|(round, _)| round));
+                rounds.into_iter().for_each(|round| ledger.commit(cx, Record::Group(group, Decision::GiveBack(round))));
+                steps.push(Step::Settle(group));
+            }
+        }
+        steps
     }
 
     /// Tells every shard when one of this shard's drivers has come to be absent, and when it has returned or gone.
