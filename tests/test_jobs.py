@@ -209,6 +209,18 @@ ENDINGS = {
         os.kill(os.getpid(), signal.SIGTERM)
         time.sleep(600)
     """,
+    "child's SIGTERM, after a handler": """
+        signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))
+        os.system("kill $PPID")
+        time.sleep(600)
+    """,
+    "child's SIGINT": """
+        try:
+            os.posix_spawnp("sh", ["sh", "-c", "kill -INT $PPID"], os.environ)
+            time.sleep(600)
+        except KeyboardInterrupt:
+            print("caught")
+    """,
     "closerange": """
         reading, _ = os.pipe()
         os.closerange(3, 1024)

@@ -28,3 +28,12 @@ Those fixes ended scripts that `python` lets live:
 - One with `os.close` as an attribute of a class, since the stand-in was bound to the instance.
 
 Tests: four more cases of the same test.
+
+Twenty-nine more endings were then compared with those under `python`. A child's SIGINT ended the script, and now raises `KeyboardInterrupt`. A signal whose handler the script had put back had lost its trap. And a child
+that signalled and exited was often gone before the trap could ask whose it was, so the trap now also looks at which child the interrupted call has just reaped. Tests: two more cases of the same test.
+
+## Still open
+
+A signal is taken for a kill from outside if its sender has gone otherwise, as a grandchild may have: `submit_reruns_script_that_a_gone_process_signals.py`. The kernel tells only its PID and its user, which
+are all that it tells of an operator's `pkill` too, and after that the script must be recovered. So is one that a Python handler passes on, since that is not told even the PID.
+A script that closes the engine's descriptors by `os.dup2` or `os.fdopen` still crashes. No fix for that has been tried.

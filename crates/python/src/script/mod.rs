@@ -141,9 +141,7 @@ impl Spooler {
 
     #[staticmethod]
     fn note_default_action(signal: libc::c_int) {
-        if traps::is_own_kind(signal) {
-            traps::trap_signal(signal);
-        }
+        traps::note_changed_action(signal);
     }
 
     #[staticmethod]

@@ -20,12 +20,16 @@ const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
 const EXIT_PATIENCE: Duration = Duration::from_secs(60);
 /// Beyond the first real-time signal. `_script.py` has it too.
 const STOP_NOW_SIGNAL: c_int = 7;
+/// The same for the one that raises `KeyboardInterrupt`, which `_worker/exits.py` has.
+const OWN_INTERRUPT_SIGNAL: c_int = 5;
 const NO_STATUS: c_int = -1;
 
 /// A child has the same traps, and no part in the ending.
 static SCRIPT_PID: AtomicU32 = AtomicU32::new(0);
 static STATUS: AtomicI32 = AtomicI32::new(NO_STATUS);
 static IS_FINISHED: AtomicBool = AtomicBool::new(false);
+/// A bit for each signal whose action the script has set.
+static CHANGED_SIGNALS: AtomicU32 = AtomicU32::new(0);
 static IS_STOPPED: AtomicBool = AtomicBool::new(false);
 
 /// Also for a process that has been restored from an image.
@@ -61,8 +65,15 @@ pub fn note_finished() {
     IS_FINISHED.store(true, SeqCst);
 }
 
+pub fn note_changed_action(signal: c_int) {
+    if OWN_SIGNALS.contains(&signal) || REQUESTS_TO_END.contains(&signal) {
+        CHANGED_SIGNALS.fetch_or(1 << signal, SeqCst);
+        trap_signal(signal);
+    }
+}
+
 /// Only if it has its default action. Python is not told, so the script sees no handler.
-pub fn trap_signal(signal: c_int) {
+fn trap_signal(signal: c_int) {
     if handler_of(signal) == Some(libc::SIG_DFL) {
         // SAFETY: all zeros is a valid action, and the handler has the signature that `SA_SIGINFO` calls for.
         unsafe {
@@ -90,7 +101,7 @@ fn trap() -> libc::sighandler_t {
     handle_signal as *const () as libc::sighandler_t
 }
 
-pub fn is_own_kind(signal: c_int) -> bool {
+fn is_own_kind(signal: c_int) -> bool {
     OWN_SIGNALS.contains(&signal)
 }
 
@@ -133,7 +144,7 @@ pub fn exit_now(status: c_int) -> ! {
 }
 
 #[inline(never)] // So that it has one address.
-extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut libc::c_void) {
+extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut libc::c_void) {
     // A library that handles a signal may then call the handler that it has replaced, as Tokio does.
     if !has_default_action(signal) {
         return;
@@ -141,17 +152,37 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut l
     // SAFETY: the kernel gives valid details, which name a sender unless they are of the kernel's own signal or a
     // timer's. Only system calls are made.
     unsafe {
+        let is_changed = CHANGED_SIGNALS.load(SeqCst) & (1 << signal) != 0;
         let is_own = match (*info).si_code {
             libc::SI_TIMER => true,
             1.. => is_own_kind(signal),
-            _ => is_of_this_job((*info).si_pid()),
+            // Its handler may be passing on a signal from outside.
+            _ if is_changed && (*info).si_pid() == libc::getpid() => is_own_kind(signal),
+            _ => {
+                is_of_this_job((*info).si_pid())
+                    || has_just_reaped((*info).si_pid(), context.cast::<libc::ucontext_t>().as_ref())
+            }
         };
+        if is_own && is_script() && signal == libc::SIGINT && !is_changed {
+            libc::kill(libc::getpid(), libc::SIGRTMIN() + OWN_INTERRUPT_SIGNAL);
+            return;
+        }
         if is_own && is_script() {
             return ask_to_end(SIGNALLED + signal, SIGNAL_PATIENCE);
         }
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
     }
+}
+
+/// A child that signals and exits may be gone before its signal is handled, at the end of the call that waited for it.
+fn has_just_reaped(pid: libc::pid_t, context: Option<&libc::ucontext_t>) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    let returned = context.map(|it| it.uc_mcontext.gregs[libc::REG_RAX as usize]);
+    #[cfg(not(target_arch = "x86_64"))]
+    let returned = context.and(None::<i64>);
+    // SAFETY: no signal is sent.
+    pid > 0 && returned == Some(pid.into()) && unsafe { libc::kill(pid, 0) } != 0
 }
 
 /// By the mark that `_marks.py` gives its processes.
