@@ -19,5 +19,8 @@ The test is `tests/bugs/files/native_code_appends_twice.py`.
 A savepoint ahead of every output had been tried, and broke a commoner program. A task wrote a scratch file by C, made a call, and read the file after its disk was lost.
 A replay from the beginning writes that again, and the savepoint did not. Now the files' names are known, so no such savepoint is kept unless other machines have them too.
 
-**Still open.** What was written since the task's last call or item is written again (`native_code_appends_twice_without_a_call.py`), and so is all of it if the task has threads, or keeps the file open.
-Short of a savepoint for each write, that needs the file to be put back as it was, which would undo whatever others had written to it. That has not been tried for tasks. And other native readers see the present file.
+A task that makes no calls is saved as soon as the file is closed (`native_code_appends_between_pauses.py`). With a savepoint after every close, 300 quick appends by h5py took 34 s and not 0.2,
+and a death while one was being written still repeated a row: 4 runs of 10, against all 10 before, with about ten rows each. So these take half of a task's time at most, and a short task has none for its first write.
+
+**Still open.** What was written since the last savepoint is written again (`native_code_appends_twice_without_a_call.py`), and so is all of it if the task has threads, or keeps the file open.
+No savepoint can close that gap. The file would have to be put back as it was, as an actor's locked one is, and that has not been tried for tasks. And other native readers see the present file.

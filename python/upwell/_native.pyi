@@ -391,6 +391,14 @@ class Noise:
         """It is called ahead of each submission and each item, while there is noise that has not been taken."""
 
     @staticmethod
+    def after_updates(listener: Callable[[], object]) -> None:
+        """The main thread calls it between two bytecodes, when native code has updated a file and closed one."""
+
+    @staticmethod
+    def forget() -> None:
+        """A task has ended."""
+
+    @staticmethod
     def set_ignored(is_ignored: bool) -> bool:
         """For this thread's native draws. Returns whether they were ignored before."""
 

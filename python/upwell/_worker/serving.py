@@ -255,8 +255,7 @@ class Worker:
                 checkpoint = actor.save_for_reply()
         else:
             randomness.end_task()
-            _take_noise()
-            Noise.take_written()
+            Noise.forget()
             queues.end_task()
             if self.snapshots.is_in_use:
                 self.snapshots.end_task(run)

@@ -48,6 +48,7 @@ pub enum Function {
     Open,
     OpenAt,
     OpenStream,
+    Close,
     /// One whose every call is a draw.
     Generator,
 }
@@ -95,6 +96,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller
         Function::Open if counts() => handle_open(arguments[0], arguments[1] as c_int),
         Function::OpenAt if counts() => handle_open(arguments[1], arguments[2] as c_int),
         Function::OpenStream if counts() => handle_open(arguments[0], flags_of_mode(arguments[1])),
+        Function::Close if writes::has_updated() && counts() => return writes::handle_close(),
         Function::Generator => MADE_NOISE,
         _ => return,
     };
@@ -114,9 +116,11 @@ pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller
 /// A replay may write a file that is begun afresh, since that ends the same. It may not add to one, or update it.
 fn handle_open(path: usize, flags: c_int) -> u8 {
     let Some(path) = text_at(path) else { return 0 };
-    let is_written = flags & libc::O_ACCMODE != libc::O_RDONLY && writes::note(path);
-    let is_noise = (is_written && flags & libc::O_TRUNC == 0) || [c"/dev/urandom", c"/dev/random"].contains(&path);
-    if is_noise { MADE_NOISE } else { 0 }
+    let is_update = flags & libc::O_ACCMODE != libc::O_RDONLY && writes::note(path) && flags & libc::O_TRUNC == 0;
+    if is_update {
+        writes::note_update();
+    }
+    if is_update || [c"/dev/urandom", c"/dev/random"].contains(&path) { MADE_NOISE } else { 0 }
 }
 
 fn flags_of_mode(mode: usize) -> c_int {

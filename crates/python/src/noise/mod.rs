@@ -78,6 +78,17 @@ impl Noise {
     }
 
     #[staticmethod]
+    fn after_updates(listener: Py<PyAny>) {
+        writes::AFTER_CLOSE.get_or_init(|| listener);
+    }
+
+    #[staticmethod]
+    fn forget() {
+        Self::take();
+        writes::forget();
+    }
+
+    #[staticmethod]
     fn set_ignored(is_ignored: bool) -> bool {
         draws::set_ignored(is_ignored)
     }

@@ -1,4 +1,4 @@
-//! Puts a stub between libraries and each function by which they get entropy or open a file. It notes the call, and goes on to the function.
+//! Puts a stub between libraries and each function by which they get entropy or use a file. It notes the call, and goes on to the function.
 //!
 //! A library that is loaded later, or `ctypes`, finds the stub in this process's copy of the symbol table. One that is
 //! loaded already has it put in the place of the function's address. No code is changed, and no other program inherits it.
@@ -44,7 +44,7 @@ macro_rules! stub {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 12] = [
+static STUBS: [Stub; 14] = [
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
@@ -53,6 +53,8 @@ static STUBS: [Stub; 12] = [
     stub!(C, c"fopen", OpenStream),
     stub!(C, c"__open_2", Open),
     stub!(C, c"openat", OpenAt),
+    stub!(C, c"close", Close),
+    stub!(C, c"fclose", Close),
     stub!(C, c"arc4random", Generator),
     stub!(C, c"arc4random_buf", Generator),
     stub!(C, c"arc4random_uniform", Generator),

@@ -45,6 +45,8 @@ _PICKLE_GAP_S = 10.0
 _WRITER_TICK_S = 0.001
 _FAILURES_BEFORE_PICKLES = 3
 """Until then a replay is short enough, and is exact where a pickle may not be."""
+_FIRST_AFTER_UPDATE_S = 0.1
+"""A short task that writes one file and returns has no need of a savepoint."""
 _FAILING_SHARE = 0.1
 """Of a noisy step's time, which may go on savepoints that fail."""
 _QUIET_TASK_S = 60.0
@@ -71,6 +73,8 @@ class Snapshotter:
         self._is_capturing = self._is_for_noise = False
         self._step: tuple[bytes, float] | None = None
         """The last that was found to be long, and when."""
+        self._update: tuple[bytes, float] | None = None
+        """The last task whose native code has updated a file, and when it may next be saved for that."""
         self._made = 0
         """How many IDs the process had made when its history was last cut."""
         self._streams = _standard_streams()
@@ -82,6 +86,7 @@ class Snapshotter:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
             Noise.ahead_of_outputs(self._take_for_noise)
+            Noise.after_updates(self._consider_update)
 
     def obstacle(self) -> str | None:
         """Why this process can have no snapshots, if that is known without trying one."""
@@ -201,6 +206,25 @@ class Snapshotter:
                 self._noise_waits_until_s = began_s + (time.monotonic() - began_s) / _FAILING_SHARE
         finally:
             self._is_for_noise = False
+
+    def _consider_update(self) -> None:
+        """A task may go on for long with no output. These savepoints take half of its time at most."""
+        run = thread.run
+        if run is None or (process.actor and not process.is_script):
+            return
+        if self._update is None or self._update[0] != run.id:
+            is_long = self._step is not None and self._step[0] == run.id
+            self._update = run.id, time.monotonic() + (0 if is_long else _FIRST_AFTER_UPDATE_S)
+        if time.monotonic() >= self._update[1]:
+            moments.at_next(sys._getframe().f_back, lambda: self._take_after_update(run))
+
+    def _take_after_update(self, run: Run) -> None:
+        if thread.run is run:
+            began_s = time.monotonic()
+            self._take_for_noise()
+            Recorder.save()  # No output follows, to take the savepoint to other machines.
+            took_s = min(time.monotonic() - began_s, _FIRST_IN_A_STEP_S)  # It may have been restored much later.
+            self._update = run.id, time.monotonic() + took_s
 
     def _take_at_once(self, run: Run) -> bool:
         if self._step is None or self._step[0] != run.id:
