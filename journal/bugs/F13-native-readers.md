@@ -17,7 +17,8 @@ version by MuJoCo in every round. And the replay of a `joblib.Memory` found hits
 The test is `tests/bugs/files/native_code_appends_twice.py`.
 
 A savepoint ahead of every output had been tried, and broke a commoner program. A task wrote a scratch file by C, made a call, and read the file after its disk was lost.
-A replay from the beginning writes that again, and the savepoint did not. Now the files' names are known, so no such savepoint is kept unless other machines have them too.
+A replay from the beginning writes that again, and the savepoint did not. Now the files' names are known, so no such savepoint is kept unless other machines have them too,
+and one is passed over if their disk has gone all the same (`scratch_on_a_lost_disk_is_made_again.py`).
 
 A task that makes no calls is saved as soon as the file is closed (`native_code_appends_between_pauses.py`). With a savepoint after every close, 300 quick appends by h5py took 34 s and not 0.2,
 and a death while one was being written still repeated a row: 4 runs of 10, against all 10 before, with about ten rows each. So these take half of a task's time at most, and a short task has none for its first write.

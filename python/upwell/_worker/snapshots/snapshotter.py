@@ -22,7 +22,7 @@ from upwell._native import Capturer, Noise, Performer, Recorder, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import large_files, locations, made, native_reads
+from upwell._worker.inputs import disks, large_files, locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, signals
 from upwell._worker.snapshots.limits import Limits
@@ -197,7 +197,7 @@ class Snapshotter:
         if self.obstacle() or Recorder.is_replaying():
             return
         Noise.take()
-        for path in Noise.take_written() if actor is None else ():
+        for path in Noise.take_written() if _is_task_or_script() else ():
             made.note(path)  # Or else a savepoint would miss a scratch file that a replay would have made again.
         self._is_for_noise, began_s = True, time.monotonic()
         try:
@@ -210,7 +210,7 @@ class Snapshotter:
     def _consider_update(self) -> None:
         """A task may go on for long with no output. These savepoints take half of its time at most."""
         run = thread.run
-        if run is None or (process.actor and not process.is_script):
+        if run is None or not _is_task_or_script():
             return
         if self._update is None or self._update[0] != run.id:
             is_long = self._step is not None and self._step[0] == run.id
@@ -435,7 +435,12 @@ def _header(subject: str) -> Header:
     packages = filter(None, [program.environment.working_dir, *program.environment.modules])
     archives = [(package.digest, package.archive._id) for package in packages]
     shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.packages")) else []
-    return Header(subject, program.job, archives, shelves, _outputs())
+    own = {path: disks.disk_of(path) for path in made.by_this_job()} if _is_task_or_script() else {}
+    return Header(subject, program.job, archives, shelves, _outputs(), own)
+
+
+def _is_task_or_script() -> bool:
+    return process.actor is None or process.is_script
 
 
 def _outputs() -> list[str]:

@@ -35,6 +35,8 @@ class Header(NamedTuple):
     """Where it had those, which may not be where another machine would put them."""
     outputs: list[str]
     """The paths that a restore makes if they are gone: the working directory, and the files that it only writes."""
+    made: dict[str, tuple[int, ...]]
+    """What a task has made, each with its disk. If that is lost, a replay from further back would make them again."""
     requirements: bytes = b""
     base: bytes = b""
 
