@@ -10,8 +10,8 @@ One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`
 function begin with a jump (`crates/python/src/script/traps.rs`). Test: `submit_reruns_script_that_exits_in_c.py`.
 
 The jump needs x86-64 and glibc, and code that makes the system call itself, as Go's does, passes it by. A filter that traps the call would pass to every program that the script starts.
-So a script leaves a *will* with its node: its result, but for the status and the end of the output (`runtime/src/sessions/wills.rs`). If its process exits without having said that it
-is dying, the node fills those in and finishes the step. The node has the output's pipes open too, and the script empties them by `splice`, so no byte is only in its memory.
+So a script leaves a *will* with its node: its result, but for the status and the end of the output (`runtime/src/sessions/wills.rs`). If its process exits, the node
+fills those in and finishes the step. So the engine itself ends such a process only by a signal. The node has the output's pipes open too, and the script empties them by `splice`, so no byte is only in its memory.
 
 Test: `submit_reruns_script_that_exits_by_system_call.py`. Cost: a round trip to the node as a script begins, and four of the node's descriptors while it runs. `Op::Will` is new.
 Where `splice` cannot write to the temporary folder, what was printed in the last microseconds may be lost.

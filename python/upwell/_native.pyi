@@ -866,10 +866,6 @@ class Spooler:
         """By the kernel, which also knows of the handlers of native code."""
 
     @staticmethod
-    def lift_traps() -> None:
-        """Lets `_exit` end the process."""
-
-    @staticmethod
     def end_script(status: int, is_orderly: bool) -> NoReturn:
         """Finalises the interpreter first if `is_orderly`."""
 

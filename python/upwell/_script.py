@@ -65,6 +65,7 @@ class SubmittedScript:
     def run_submitted_script(self, path: str, source: str, argv: list[str], brief_lives: int) -> NoReturn:
         assert thread.run is not None
         script = process.script = Script(thread.run, path, source, argv, brief_lives)
+        attached().session.flush()  # So that the node has its will.
         if recall(_UNREPLAYABLE):
             script.start_afresh()
         vars(sys).update(stdout=(out := _stream(1)), __stdout__=out, stderr=(err := _stream(2)), __stderr__=err)
@@ -85,7 +86,6 @@ class Script:
         self._began_at, self._began_on = replayed(site_of(__name__, "began"), _now_and_here)
         # With this beside its result, a script that has ended is never replayed.
         self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
-        self._session.flush()  # The node has its will by now.
         self._ending = threading.Lock()
         self._counting = threading.Lock()
         self.live_runs = 0
@@ -286,9 +286,10 @@ def _stand_in_for_exits() -> None:
 
     @functools.wraps(real_exit)
     def exit_now(status: int) -> NoReturn:
-        if _is_called_by_engine() or process.script is None:
-            Spooler.lift_traps()
+        if process.script is None:
             real_exit(status)
+        if _is_called_by_engine():
+            signal.raise_signal(signal.SIGKILL)  # Its node would take an exit's status for the script's.
         process.script.end(status, is_orderly=False)
 
     @functools.wraps(real_execve)

@@ -222,7 +222,7 @@ pub enum Op {
     Will(Box<Will>),
 }
 
-/// How a submitted script's node is to finish its step, if its process exits without a word or has crashed for the last
+/// How a submitted script's node is to finish its step, if its process exits or has crashed for the last
 /// time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Will {

@@ -150,11 +150,6 @@ impl Spooler {
     }
 
     #[staticmethod]
-    fn lift_traps() {
-        traps::lift();
-    }
-
-    #[staticmethod]
     fn end_script(py: Python, status: u8, is_orderly: bool) {
         if !is_orderly {
             end(&Interpreter::new(py), status);

@@ -43,11 +43,6 @@ pub fn set() {
     trap_exit();
 }
 
-/// The engine itself is about to end this process.
-pub fn lift() {
-    SCRIPT_PID.store(0, SeqCst);
-}
-
 pub fn is_script() -> bool {
     SCRIPT_PID.load(SeqCst) == process::id()
 }

@@ -31,6 +31,7 @@ use upwell_node::Input;
 use upwell_protocol::session::{Notice, Op, Reply};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Duration, Map, NodeId, SessionId, Set, Time, Value, earliest};
+use wills::OpenWill;
 
 use crate::blobs::{Blobs, Buffer};
 use crate::mailbox::{Inbox, News};
@@ -162,8 +163,8 @@ impl Sessions {
                 _ if !matches!(session.role, Role::Driver | Role::Worker) => {}
                 ClientFrame::Request(request) => {
                     session.is_returning = false;
-                    session.note_request(&request.op);
-                    if let Op::Will(_) = request.op {
+                    if let (Op::Will(will), Role::Worker) = (&request.op, session.role) {
+                        session.will = OpenWill::new((**will).clone(), session.pid, session.will.take());
                         self.consoles.note_will(session.pid);
                     }
                     if let (Op::Finish(_), Some(pid)) = (&request.op, session.worker_pid()) {

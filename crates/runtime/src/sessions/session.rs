@@ -4,7 +4,7 @@ use std::process::ExitStatus;
 
 use upwell_link::cores::{ACTOR_SLICE, TASK_SLICE};
 use upwell_node::Input;
-use upwell_protocol::session::{Op, Reply};
+use upwell_protocol::session::Reply;
 use upwell_protocol::wire::Hello;
 use upwell_protocol::{Duration, Kind, SessionId, Time};
 
@@ -67,16 +67,6 @@ impl Session {
             Reply::Run(_) | Reply::Bundle(_) if self.engagement == Engagement::Idle => Engagement::Task,
             _ => return,
         };
-    }
-
-    pub fn note_request(&mut self, op: &Op) {
-        match (op, &mut self.will) {
-            (Op::Will(will), open) if self.role == Role::Worker => {
-                *open = OpenWill::new((**will).clone(), self.pid, open.take())
-            }
-            (Op::Dying, Some(will)) => will.has_crashed = true,
-            _ => {}
-        }
     }
 
     pub fn note_finish(&mut self) {

@@ -19,8 +19,6 @@ use crate::mailbox::{Mailbox, News};
 pub struct OpenWill {
     will: Will,
     spools: [OpenSpool; 2],
-    /// The worker has said that it is ending itself, so its exit is none of the script's choosing.
-    pub has_crashed: bool,
 }
 
 struct OpenSpool {
@@ -56,13 +54,13 @@ impl OpenWill {
             return Some(Box::new(OpenWill { will, ..*earlier }));
         }
         let [out, err] = will.spools.each_ref().map(|spool| OpenSpool::new(pid, spool).ok());
-        Some(Box::new(OpenWill { will, spools: [out?, err?], has_crashed: false }))
+        Some(Box::new(OpenWill { will, spools: [out?, err?] }))
     }
 
     /// It reads files, and may have to make room.
     pub fn settle(self, status: Option<ExitStatus>, store: &Store, mailbox: &Mailbox) -> Option<Box<LastResult>> {
-        let OpenWill { will, spools, has_crashed } = self;
-        let code = status.and_then(|it| it.code()).filter(|_| !has_crashed);
+        let OpenWill { will, spools } = self;
+        let code = status.and_then(|it| it.code());
         let ending = code.map_or(vec![1, status.and_then(|it| it.signal()).unwrap_or(0) as u8], |it| vec![it as u8]);
         let [out, err] = [0, 1].map(|index| spools[index].read_from(will.spools[index].offset).ok());
         let (out, err) = (out?, err?);
