@@ -50,5 +50,6 @@ The test is `nested_tasks_that_need_no_cpu_start_a_few_at_a_time`.
 
 **Still open.** Tasks that cannot be made dormant, which [the specification](../../docs/specification.md) lists, still take a process each, so some thousands of them
 in a chain exhaust a machine (`tests/bugs/calls/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. So its state
-must be kept, and an image is no cheaper: that of an empty actor is 6.3 MB on each of three disks (*measured* once). What is left to try is an image of only
-what differs from the template. Which tasks may be dormant is the subject of [W2](W2-dormant-task-repeats-effects.md).
+must be kept. Having each task of a chain of 60 take a savepoint before it waited was tried: that took 0.11 s and 19 MB of disk a task, on three nodes, to stand in for 9 MB of its own memory
+(*measured* once, at a load of 50). Its worker also stayed, and that was not mended, since the disks would fill sooner than memory does. Those 9 MB are the pages that differ from the template.
+How small an image of only those would be once compressed has not been tried. Which tasks may be dormant is the subject of [W2](W2-dormant-task-repeats-effects.md).

@@ -15,4 +15,4 @@ Still open: a driver's clock is its machine's own, so on any machine but the fou
 **Cost.** The charter and the welcome have another field. Machines agree only as well as their wall clocks do.
 
 **No engine can give all of this.** Let a driver read its clock before `init()`, and an actor that is already running read its own, a day apart. Each must go on from its own reading, or a deadline that it holds is wrong by a day.
-So they cannot agree afterwards, and a task that is compared with both must differ from one. Use `time.time()` for a deadline that leaves its process.
+So they cannot agree afterwards, and a task that is compared with both must differ from one. A clock for each program, set by its driver, would only move the difference, to between its tasks and another program's actor on the same machine. Use `time.time()` for a deadline that leaves its process.
