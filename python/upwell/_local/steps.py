@@ -81,6 +81,8 @@ class Step:
     """It has what the runtime context and a `Performance` read of a `Run`."""
 
     finished = False
+    deterministic = True
+    """As for a declared step, nothing is recorded."""
 
     def __init__(self, recipe: Recipe, args: Any, needs: list[ObjectRef[Any]], values: Values) -> None:
         self.recipe, self.kind, self.manner, self.resources = recipe, recipe.kind, recipe.manner, recipe.resources
