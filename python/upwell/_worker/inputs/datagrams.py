@@ -62,10 +62,16 @@ def sending(real: Any, may_die_too: Callable[[str], bool]) -> Any:
         if not is_for_them(self) or not (asker := outside.asker()):
             return real(self, data, *args)
         Recorder.note_unrecorded()
-        address = args[-1] if args and not isinstance(args[-1], int) else _raw.getpeername(self)
+        try:
+            address = args[-1] if args and not isinstance(args[-1], int) else _raw.getpeername(self)
+            content = b"".join([data])
+        except (OSError, TypeError):  # The socket has an error of its own for that.
+            address = None
+        if address is None:
+            return real(self, data, *args)
         if (job := _job()).is_listening or may_die_too(str(address[0]) if isinstance(address, tuple) else "localhost"):
             return real(self, data, *args)
-        site, content = sites.at(asker[0], "datagram", outside.describe(address)), b"".join([data])
+        site = sites.at(asker[0], "datagram", outside.describe(address))
         outside.touch()
         if (past := recall(site)) and past[0][0] == zlib.crc32(content):
             job.held.append((self, content, address))
