@@ -20,6 +20,8 @@ copy is whole, and each later one has the pages that have changed.
 until the last turn in the log is over. That costs a search and a save for each turn, in an actor that has a writable map of up to 32 MB. To keep the view until the open calls had finished
 was tried first, and hid from them what their own tasks had written. The test is `test_overlapping_calls_add_to_a_map_once_and_see_what_others_wrote`.
 
+**An actor's own thread** had its writes made again (`thread_counts_in_a_map.py`). Its turns are now stretches too. A thread that took a lock and slept 5 ms in each round then needed 15 ms for one, on a crowded machine.
+
 **Large maps.** One of over 32 MB in a task, or 8 MB in a plain actor, has no view: to copy it would make the usual task, which fills its own slice, too slow to use. Up to 1 GB, the log now says which stretches
 were completed, and a replay maps the file privately for those, so their writes are not made again (`task_counts_in_a_huge_map.py`). That costs a sync and a save for each wait.
 
@@ -30,5 +32,6 @@ The test is `test_a_large_map_that_its_task_had_made_is_begun_afresh_unless_anot
 **Still open.** In any other large map, the writes since the last wait are made again (`task_adds_to_a_huge_map_between_waits.py`), and a replay reads what is there now. To give every map of up to 256 MB a view was tried, and made that program right.
 But twelve tasks that each filled 1 MB of a map of 200 MB then took 11.8 s and not 0.13, on a crowded machine, and each had 836 MB and not 37. One for each core would exhaust a machine.
 To save each page before its first write
-would need it protected, and then a system call that writes there would fail. What an actor's own threads write outside any call may be written again too, and nothing has been tried for that. A word that the lost
+would need it protected, and then a system call that writes there would fail. What an actor's own thread writes to a map of over 1 MB may be written again too, since it has no room for a whole copy: that happened in one trial of three.
+So may what a coroutine writes outside any call, for which nothing has been tried. A word that the lost
 attempt had changed, and that the re-run leaves as it first was, keeps the lost attempt's value.

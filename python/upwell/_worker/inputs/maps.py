@@ -260,6 +260,10 @@ def _save(key: tuple[str, int], region: _Region) -> tuple[bool, bytes | outside.
     return is_whole, outside.keep(pickle.dumps(pages))
 
 
+def _unsaved(mapped: dict[tuple[str, int], _Region]) -> list[_Region]:
+    return [region for key, region in mapped.items() if key not in _saved]
+
+
 def _load(key: tuple[str, int], entry: tuple[bool, bytes | outside.Summary]) -> None:
     is_whole, content = entry[0], outside.fetch(entry[1])
     if content is None:  # The store had no room for it.
@@ -319,7 +323,7 @@ def _catch_up() -> None:
 
 
 class _Overlapping:
-    """For an actor with threads or coroutines. Each turn of a call is a stretch, and a replay has one view for all.
+    """For an actor with threads or coroutines. Each turn of a call or a thread is a stretch, and a replay has one view.
 
     What is saved forms one chain, in the order of the turns, from a whole copy after each checkpoint.
     """
@@ -331,7 +335,8 @@ class _Overlapping:
     def look(self, point: object = None) -> None:
         """`point` tells a thread's turns apart, since one may have been taken before there was a map."""
         run, strand = thread.run, here.strand
-        if _call or not run or not Recorder.branch() or not self._turns():
+        is_background = bool(strand and strand.is_background and not strand.loop and Recorder.is_recording())
+        if _call or not (is_background or (run and Recorder.branch())) or not self._turns():
             return
         self.is_in_use = True
         _intercept()
@@ -341,7 +346,7 @@ class _Overlapping:
                 strand.is_pinned = True
             if past := recall(site):
                 self._look_again(*past[0])
-            elif not run.finished and not (point and self._is_scripted()):
+            elif (is_background or not (run and run.finished)) and not (point and self._is_scripted()):
                 self._look_now(site)
         finally:
             if strand:
@@ -362,9 +367,13 @@ class _Overlapping:
         _end_views(is_news=True)
         if not (mapped := _mapped()):
             return _saved.clear()
+        if not Recorder.branch() and any(it.size_bytes > Recorder.room_bytes() for it in _unsaved(mapped)):
+            return None  # A thread of no step has no room for a whole copy.
         entries, previous = {}, self._link
         if not any(it.preempted_at for it in list(self._turns().strands.values())):
             entries = {key: _save(key, region) for key, region in mapped.items()}
+            if any(isinstance(it, outside.Summary) and not it.kept for _, it in entries.values()):
+                _saved.clear()  # The chain begins again.
             self._link = site_of(entropy.real_urandom(8))
         record(site, (previous, self._link, entries))
         _sync(mapped)

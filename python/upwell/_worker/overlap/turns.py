@@ -122,7 +122,7 @@ class Turns:
             self.performer.act_for(self.background)
         if strand.part.tapes:
             strand.change_tape()
-        if maps.paths and not strand.is_background and not is_mark:
+        if maps.paths and not is_mark and not (strand.is_background and self.is_restoring):
             maps.overlapping.look(strand.point)
         return detail
 
