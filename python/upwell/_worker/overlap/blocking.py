@@ -19,6 +19,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, _base
 from typing import TYPE_CHECKING, Any
 
+from upwell._recording import pause
 from upwell._worker.inputs import clocks
 from upwell._worker.overlap import own_loops, requests
 from upwell._worker.overlap.origins import users_request
@@ -182,6 +183,8 @@ def _sleep(seconds: float) -> bool:
     strand = here.strand
     if strand is None or strand.is_pinned or not seconds >= 0 or not users_request(sys._getframe(1)):
         return False
+    if pause.hides_noise and not strand.is_background:
+        return False  # The user has paused the recording, so a replay may sleep more often or less, as a library may.
     strand.reach()
     try:
         strand.wait(strand.name, _never, _never, max(seconds, 1e-9))
