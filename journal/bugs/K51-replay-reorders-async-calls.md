@@ -4,20 +4,17 @@
 
 **Cause.** Those sockets are not recorded ([K13](K13-async-actor-on-a-socket.md)), so the loop went another way. It then took in every call as soon as it could, though each had been made after the reply to the last.
 
-**Fix.** Mail says how many calls were running. A replay holds a call back while more are, and a new call until those that had been answered have ended (`_worker/overlap/mail.py`).
-One that has gone another way may never end, so it is waited for only 30 s.
+**Fix.** Mail says which calls have ended since the last. A replay that has left its script still begins and cancels calls in their first order, each after those that had ended before it, on any of the actor's loops
+(`_worker/overlap/precedence.py`). A new call waits for those that had been answered. A first fix recorded only how many calls were running, so one that ended sooner let two others run side by side.
 
-**Test.** `tests/bugs/checkpoints/async_replay_reorders_answered_calls.py`.
+| What else went wrong | Fix |
+|---|---|
+| A call that was slower in the replay missed an event that another set only for a moment. It never ended, and held the next call back for 30 s | Once a loop has watched a file, mail also says which calls have begun to wait for an event or a condition, and a replay waits for that |
+| Whether such a replay went on or ended the actor depended on which difference it met first. So a second death ended it, and often the first | Any difference in a loop's rounds is let pass once it has watched a file. Replies and calls are still compared, and input that never comes still ends the actor |
+| The mail at which a replay had left its script stayed in the record, though it had not been delivered | Mail is taken off the script only when all of it has come |
 
-**Cost.** A number in each entry of mail.
+**Tests.** `async_replay_reorders_answered_calls.py` and `async_replays_go_other_ways.py`, in `tests/bugs/checkpoints`.
 
-## Still open
+**Cost.** A call's ID is in the record twice. A replay that has left its script sleeps as long as the first run did.
 
-All of this needs a replay that has gone another way. With no failure, and in exact replays, calls that wait for one another by events, queues, long polls and `max_concurrency` kept their order and never stalled.
-
-A count does not say *which* calls were running. If a long call ends sooner in the replay, two that had come one after another beside it run side by side, and nobody is told. One that was cancelled is cancelled at once:
-`tests/bugs/checkpoints/async_replay_reorders_beside_a_cancelled_call.py`. Left to try: record which calls had ended, and wait for those.
-
-An answered call that misses its wake-up in the replay holds the next call back for the whole 30 s.
-
-If the worker dies again before a checkpoint, the second replay may end the actor ([K13](K13-async-actor-on-a-socket.md)). Without this fix the same actors lived, with their calls out of order.
+**Limit.** Nothing can tell whether a call that has gone another way will ever end. It is waited for 30 s, and twice as long as it first took.

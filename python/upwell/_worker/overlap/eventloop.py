@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextvars
 import itertools
+import sys
 from collections.abc import Callable, Coroutine, Generator, Iterable
 from typing import Any
 
@@ -16,6 +17,8 @@ from upwell._worker.overlap.mail import Mailbox
 from upwell._worker.overlap.spawning import here
 from upwell._worker.overlap.strands import Strand
 from upwell._worker.overlap.transports import Connections, Transport
+
+_WAITS_FOR_EVENTS = asyncio.Event.wait.__code__, asyncio.Condition.wait.__code__
 
 
 class Future(asyncio.Future[Any]):
@@ -83,6 +86,8 @@ class Loop(asyncio.SelectorEventLoop):
         future, strand = Future(loop=self), self.strand
         strand.made += 1
         future.number, future.made_at = strand.made, strand.turn_at
+        if self.call and strand.turns.script.has_raw_input and sys._getframe(1).f_code in _WAITS_FOR_EVENTS:
+            strand.turns.script.precedence.note_wait(self.call.id, future)
         return future
 
     def begin(self, coroutine: Any, call: Call | None, **options: Any) -> Task:

@@ -13,6 +13,7 @@ from upwell._extras import DEFAULT_GROUP
 from upwell._interface import ActorExit
 from upwell._worker.overlap.calls import Call, Overlap, Stage
 from upwell._worker.overlap.eventloop import Loop, order_sets
+from upwell._worker.overlap.precedence import CANCELLATION, HOOK
 from upwell._worker.overlap.strands import Strand
 
 if TYPE_CHECKING:
@@ -20,8 +21,6 @@ if TYPE_CHECKING:
     from upwell._native import Run, Session
     from upwell._worker.overlap.turns import Turns
     from upwell._worker.performance import Outcome, Performance
-
-_CANCELLATION = b" cancelled"
 
 
 class Loops(Overlap):
@@ -71,7 +70,7 @@ class Loops(Overlap):
             loop.strand.go_on()
 
         loop = self.loops[DEFAULT_GROUP]
-        loop.post_call(call.id if call else b"hook", lambda: loop.begin(serve(), call))
+        loop.post_call(call.id if call else HOOK, lambda: loop.begin(serve(), call))
         for each in () if self._is_spinning else self.loops.values():
             self.spin(each)
         if error := done.exception():
@@ -79,21 +78,24 @@ class Loops(Overlap):
         return done.result()
 
     def cancel(self, step: bytes) -> None:
-        """A cancellation is mail, so a replay has it at the same point."""
+        if loop := self._cancellable.pop(step, None):
+            self._post_cancellation(loop, step)
+
+    def _post_cancellation(self, loop: Loop, step: bytes) -> None:
+        """It is mail, so a replay has it at the same point."""
 
         def interrupt() -> None:
             if step in self._tasks:
                 self._open[step].is_cancelled = True
                 self._tasks[step].cancel()
 
-        if loop := self._cancellable.pop(step, None):
-            loop.post_call(step + _CANCELLATION, interrupt)
+        loop.post_call(step + CANCELLATION, interrupt)
 
     def _has_begun_before(self, step: bytes) -> bool:
-        return step in self.turns.script.mail
+        return self.turns.script.precedence.has(step)
 
     def _begin(self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]]) -> None:
-        loop = self.loops[performance.manner.group]
+        loop, precedence = self.loops[performance.manner.group], self.turns.script.precedence
 
         async def serve() -> None:
             try:
@@ -111,7 +113,7 @@ class Loops(Overlap):
 
         def end(outcome: Outcome) -> None:
             del self._tasks[call.id]
-            loop.mailbox.end_call(call.id)
+            precedence.end(call.id)
             self._end(call, outcome)
             self._cancellable.pop(call.id, None)
             loop.strand.go_on()
@@ -132,10 +134,10 @@ class Loops(Overlap):
             self._tasks[call.id] = loop.begin(serve(), call)
             self._tasks[call.id].add_done_callback(check)
 
-        loop.mailbox.expect_call(call.id, was_answered=call.run.finished)
+        precedence.expect(call.id, was_answered=call.run.finished)
         loop.post_call(call.id, begin)
+        if precedence.has(call.id + CANCELLATION):  # Even if the call is over by now, as it may have been then.
+            return self._post_cancellation(loop, call.id)
         self._cancellable[call.id] = loop  # Only now, since its cancellation must not overtake it.
         if call.is_over:
             self._cancellable.pop(call.id, None)
-        if call.id + _CANCELLATION in self.turns.script.mail:
-            self.cancel(call.id)

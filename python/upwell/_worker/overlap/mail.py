@@ -15,6 +15,7 @@ from collections.abc import Callable, Hashable
 from typing import Any
 
 from upwell import _futures
+from upwell._worker.overlap.precedence import Mark
 from upwell._worker.overlap.script import MAIL
 from upwell._worker.overlap.strands import PATIENCE_S, Strand
 from upwell._worker.overlap.transports import Connections
@@ -24,8 +25,8 @@ from upwell._worker.patience import WakingClock
 _ROUND_S = 0.01
 _MAX_CALLS_A_ROUND = 32
 _REPLAY_TICK_S = 0.1
-_ORDER_PATIENCE_S = 30.0
-"""For a replayed call to end, since one that has gone another way may never."""
+_HOLD_TICK_S = 0.02
+"""A call that is held back may be waiting for one on another loop."""
 
 Events = list[tuple[selectors.SelectorKey, int]]
 
@@ -47,11 +48,8 @@ class Mailbox(selectors.DefaultSelector):
         """Of the files that are watched, by their descriptors. The loop's own alarm is the first."""
         self._quota, self._round_began = 1, 0.0
         self._is_awaited = False
-        self._running: set[Hashable] = set()
-        self._was_answered: dict[Hashable, bool] = {}
-        """Of each call that has not ended."""
-        self._answered_running: set[Hashable] = set()
-        self._held_for: WakingClock | None = None
+        self._precedence = strand.turns.script.precedence
+        self._is_holding = False
 
     def __bool__(self) -> bool:
         return bool(self._calls or self._callbacks or self.connections.open or len(self.get_map()) > 1)
@@ -61,32 +59,14 @@ class Mailbox(selectors.DefaultSelector):
         self._calls[name] = handle
         return self._tell()
 
-    def expect_call(self, step: bytes, *, was_answered: bool) -> None:
-        self._was_answered[step] = was_answered
-
-    def end_call(self, step: bytes) -> None:
-        self._running.remove(step)
-        self._answered_running.discard(step)
-        del self._was_answered[step]
-
-    def _take_call(self, name: Hashable) -> asyncio.Handle:
-        if name in self._was_answered:
-            self._running.add(name)
-            if self._was_answered[name]:
-                self._answered_running.add(name)
+    def _take_call(self, name: Any) -> asyncio.Handle:
+        self._precedence.begin(name)
         return self._calls.pop(name)
 
     def _next_call(self) -> Hashable | None:
-        """Even a replay that has gone another way begins no call ahead of the end of one that it had come after."""
-        name = next(itertools.chain(self._calls), None)  # In one step, since other threads add to them.
-        if name in self._was_answered and self._answered_running:
-            beside = self._strand.turns.script.beside.get(name)
-            if len(self._running) > beside if beside is not None else not self._was_answered[name]:
-                self._held_for = self._held_for or WakingClock()
-                if self._held_for.elapsed_s() < _ORDER_PATIENCE_S:
-                    return None
-                self._answered_running.clear()
-        self._held_for = None
+        oldest: Any = next(itertools.chain(self._calls), None)  # In one step, since other threads add to them.
+        name = self._precedence.choose(self._calls, oldest)
+        self._is_holding = oldest is not None and name is None
         return name
 
     def post_callback(self, name: Hashable, handle: asyncio.Handle, awaited_since: float) -> bool:
@@ -102,6 +82,7 @@ class Mailbox(selectors.DefaultSelector):
     def register(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
         key = super().register(fileobj, events, data)
         self._numbers[key.fd], self.registered = self.registered, self.registered + 1
+        self._strand.turns.script.has_raw_input |= self.registered > 1
         return key
 
     def select(self, timeout: float | None = None) -> Events:
@@ -119,16 +100,16 @@ class Mailbox(selectors.DefaultSelector):
         if timeout != 0 and not strand.part.turns and not strand.part.readings:
             self.is_idle = True
             if not self._next_call() and not self._callbacks and not self.connections.news:
-                timeout = min(timeout or _REPLAY_TICK_S, _REPLAY_TICK_S) if self._held_for else timeout
+                timeout = min(timeout or _HOLD_TICK_S, _HOLD_TICK_S) if self._is_holding else timeout
                 events = strand.step_out(functools.partial(super().select, timeout))
             self.is_idle = False
         if events is None:
             strand.hand_over_as_before()
-        if before := strand.recall(tuple):
-            events = self._repeat(*before)
-        else:
+        if not (before := strand.foresee(tuple)) or (repeated := self._repeat(*before)) is None:
             events = events or (super().select(0) if len(self._numbers) > 1 else [])
             self._take_in(events, took_s, last_turn_at)
+        else:
+            events = repeated
         self._round_began = time.monotonic()
         strand.go_on()
         return events
@@ -144,45 +125,59 @@ class Mailbox(selectors.DefaultSelector):
             names.append(name)
             awaited_since = min(awaited_since, since)
             self._deliver(handle)
-        running = len(self._running)
         for name in itertools.islice(iter(self._next_call, None), min(len(self._calls), self._quota)):
             names.append(name)
             self._deliver(self._take_call(name))
         ready = [(self._numbers[key.fd], mask) for key, mask in events if self._numbers[key.fd]]
         script = self._strand.turns.script
-        mail = names, ready, script.now() - awaited_since, running
+        marks, self._precedence.news = self._precedence.news, []
+        mail = names, ready, script.now() - awaited_since, marks
         news = self.connections.take_in() if self.connections.news else None
         script.record(MAIL, self._strand.name, self._strand.point, (*mail, news) if news else mail)
 
     def _repeat(
-        self, names: list[Hashable], ready: list[tuple[int, int]], waited_s: float, running: int, news: Any = ()
-    ) -> Events:
-        if len(self._running) > running and any(type(name) is bytes for name in names):
-            self._strand.turns.go_another_way()
-            return []
+        self, names: list[Any], ready: list[tuple[int, int]], waited_s: float, _marks: list[Mark], news: Any = ()
+    ) -> Events | None:
+        """None if it cannot. Nothing is delivered then, so that the record stays true for a later replay."""
+        strand = self._strand
+        if not self._precedence.allows(names):
+            strand.turns.go_another_way()
+            return None
         clock, patience_s = WakingClock(), PATIENCE_S + 2 * waited_s
         self._is_awaited = True
-        for name in names:
-            while name not in self._calls and name not in self._callbacks:
-                # The node sends every call in the end, and a value that was read before can be had again.
-                is_sure = type(name) is bytes or _futures.are_any_awaited()
-                if not is_sure and self._gives_up(clock, patience_s, "awaited something that never came"):
-                    return []
-                self._strand.doze(_REPLAY_TICK_S)
-            self._deliver(self._take_call(name) if name in self._calls else self._callbacks.pop(name)[0])
+        has_come = all(self._await(name, clock, patience_s) for name in names)
         self._is_awaited = False
+        if not has_come or (events := self._await_input(ready, clock, patience_s)) is None:
+            return None
+        if strand.part.readings:  # Another strand may have abandoned the script meanwhile.
+            strand.part.readings.popleft()
+        self._precedence.news.clear()
+        for name in names:
+            self._deliver(self._take_call(name) if name in self._calls else self._callbacks.pop(name)[0])
         if news and not self.connections.repeat(news):
-            self._strand.turns.diverge(self._strand, "had received something that was not recorded")
+            strand.turns.diverge(strand, "had received something that was not recorded", is_loss=True)
+        return events
+
+    def _await(self, name: Hashable, clock: WakingClock, patience_s: float) -> bool:
+        while name not in self._calls and name not in self._callbacks:
+            # The node sends every call in the end, and a value that was read before can be had again.
+            if type(name) is not bytes and not _futures.are_any_awaited() and clock.elapsed_s() > patience_s:
+                self._strand.turns.diverge(self._strand, "awaited something that never came")
+                return False
+            self._strand.doze(_REPLAY_TICK_S)
+        return True
+
+    def _await_input(self, ready: list[tuple[int, int]], clock: WakingClock, patience_s: float) -> Events | None:
+        watched = {self._numbers[key.fd]: key.events for key in self.get_map().values()} if ready else {}
+        if not all(watched.get(number, 0) & mask for number, mask in ready):
+            self._strand.turns.go_another_way()
+            return None
         for tick in itertools.count() if ready else ():
             found = {self._numbers[key.fd]: (key, mask) for key, mask in super().select(0)}
             if all(number in found and found[number][1] & mask for number, mask in ready):
                 return [(found[number][0], mask) for number, mask in ready]
-            if self._gives_up(clock, patience_s, "was not sent the input that it had read"):
-                break
+            if clock.elapsed_s() > patience_s:
+                self._strand.turns.diverge(self._strand, "was not sent the input that it had read", is_loss=True)
+                return None
             self._strand.doze(min(tick / 10_000, _REPLAY_TICK_S))
         return []
-
-    def _gives_up(self, clock: WakingClock, patience_s: float, how: str) -> bool:
-        if is_late := clock.elapsed_s() > patience_s:
-            self._strand.turns.diverge(self._strand, how)
-        return is_late

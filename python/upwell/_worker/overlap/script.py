@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._native import Recorder
+from upwell._worker.overlap.precedence import BEGUN, CANCELLATION, Mark, Precedence, is_call
 
 if TYPE_CHECKING:
     from upwell._native import PastTurns, Performer
@@ -67,9 +68,9 @@ class Script:
         self.turns: collections.deque[Entry] = collections.deque()
         """Those of earlier runs that are still to be repeated."""
         self.parts: dict[bytes, Part] = collections.defaultdict(Part)
-        self.mail: set[Any] = set()
-        self.beside: dict[Any, int] = {}
-        """For each call of an async actor, at most how many others were running as it first began."""
+        self.precedence = Precedence()
+        self.has_raw_input = False
+        """An event loop has watched a file, and what that brings is not recorded."""
         self._lanes: dict[bytes, Lane] = {}
         self.owed: collections.Counter[Lane] = collections.Counter()
         """How many calls have yet to come for each."""
@@ -81,16 +82,18 @@ class Script:
     def load(self, past: list[PastTurns]) -> None:
         skipped = {step for order in past for step in order.skipped}
         entries: list[Entry] = []
+        marks: list[tuple[Mark, float]] = []
         for entry in _entries(past):
             if entry.kind == MAIL:
-                calls = (name for name in entry.detail[0] if type(name) is bytes)
-                for count, name in enumerate(calls, entry.detail[3]):
-                    self.beside.setdefault(name, count)
+                names, ready, _, passed = entry.detail[:4]
+                marks += [(mark, entry.at) for mark in (*passed, *((it, BEGUN) for it in names if is_call(it)))]
+                self.has_raw_input |= bool(ready)
             if entry.kind == _RESTART:
                 del entries[entry.detail :]
                 self.has_gaps = True
             else:
                 entries.append(entry._replace(place=len(entries)))
+        self.precedence.load(each for each in marks if each[0][0].removesuffix(CANCELLATION) not in skipped)
         for anchor in [entry.detail for entry in entries if entry.kind == _ANCHOR][-1:]:
             Recorder.restore_timeline(anchor)
         if entries:
@@ -105,7 +108,6 @@ class Script:
                 self.has_gaps = True
             elif entry.kind in (READING, MAIL):
                 self.parts[entry.strand].readings.append(entry)
-                self.mail.update(entry.detail[0] if entry.kind == MAIL else ())
             elif entry.kind == INPUTS:
                 self.parts[entry.strand].tapes.setdefault(entry.point, bytearray()).extend(entry.detail)
             elif entry.kind in (TURN, PREEMPTION, RETURN):
@@ -153,7 +155,6 @@ class Script:
     def start_afresh(self) -> None:
         """A checkpoint has been taken, so nothing before it needs replaying."""
         self.recorded_bytes, self._is_anchored = 0, False
-        self.mail.clear()
 
 
 def _entries(past: list[PastTurns]) -> Iterator[Entry]:

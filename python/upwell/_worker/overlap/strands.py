@@ -249,15 +249,17 @@ class Strand:
 
     def read(self, value: float) -> float:
         """What an earlier run read here, if it did."""
-        if (before := self.recall(float)) is not None:
+        if (before := self.foresee(float)) is not None:
+            self.part.readings.popleft()
             return before
         self.turns.script.record(READING, self.name, self.point, value)
         return value
 
-    def recall(self, kind: type[T]) -> T | None:
+    def foresee(self, kind: type[T]) -> T | None:
+        """Its next reading, which it has yet to take."""
         if not self.part.readings:
             return None
-        if isinstance(reading := self.part.readings.popleft().detail, kind):
+        if isinstance(reading := self.part.readings[0].detail, kind):
             return reading
         self.turns.diverge(self, "went another way than before")
         return None

@@ -232,15 +232,18 @@ class Turns:
                 self._is_frozen = self.is_restoring = False
                 self._wake_next()
 
-    def diverge(self, strand: Strand | None, how: str) -> None:
-        """The node ends the actor, unless that is to go on regardless. It then does so without its script."""
+    def diverge(self, strand: Strand | None, how: str, *, is_loss: bool = False) -> None:
+        """The node ends the actor, unless that is to go on regardless. It then does so without its script.
+
+        Raw input comes in other rounds each time, which matters only if a reply shows it, or if some is lost.
+        """
         with self.mutex:
-            if not self._may_differ:
+            if not self._may_differ and (is_loss or not self.script.has_raw_input):
                 self.performer.report_divergence(f"{strand.label} {how}" if strand else how)
             self._abandon_script()
 
     def go_another_way(self) -> None:
-        """The calling strand has been shown a marker. A loop could not tell whose mail and timers it is given next."""
+        """As after a marker or raw input. A loop could not tell whose mail and timers it is given next."""
         with self.mutex:
             self._may_differ = True
             if (strand := here.strand) and strand.loop and (strand.part.turns or strand.part.readings):
