@@ -12,9 +12,10 @@ A buffer is filled once for each look at whether reading is paused. A reset wait
 
 **Cost.** The loop waits for a hop to the other thread and back for each 64 kB that it writes. It had a pause and a round of the loop there before.
 
-## Still open
+## Later
 
-The real socket is closed as soon as the other thread sees a reset, before the actor's loop has heard of it. So `setsockopt` then raises `EBADF`, where plain Python's succeeds:
-`tests/bugs/checkpoints/async_actor_sets_an_option_after_a_reset.py`.
+The real socket is closed as soon as the other thread sees a reset, before the actor's loop has heard of it. So `setsockopt` raised `EBADF`, where plain Python's succeeds. The socket that a transport gives out now
+lets that error pass until its protocol has been told (`async_actor_sets_an_option_after_a_reset.py`).
 
-An async actor gets no image while it holds a connection open, unless that is an idle HTTP one. So its log grows for as long as it does.
+An async actor got no image while it held a connection open, unless that was an idle HTTP one, so its log grew for as long as it did. Once a conversation has lasted for 16 MB of the record, an image now leaves the sockets out.
+The living actor's connections go on. One that comes back in that image cannot send their beginnings again, so they raise `ConnectionResetError`, as they do when the answers differ (`async_actor_holds_a_connection_for_ever.py`).

@@ -1,4 +1,4 @@
-# Bug K50: open.
+# Bug K50: fixed.
 """With no failure, an async actor sets an option on a connection that has been reset, before its loop has heard of
 that. It raises EBADF. It should succeed, as in plain Python."""
 

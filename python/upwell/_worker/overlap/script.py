@@ -63,6 +63,8 @@ class Script:
         self._is_recorded = is_recorded
         self._note = performer.note_turn
         self.recorded_bytes = sum(len(piece) for order in past for piece in order.pieces)
+        self.total_bytes = self.recorded_bytes
+        """Whatever the checkpoints."""
         self._clock_offset_s = 0.0
         self._is_anchored = False
         self.turns: collections.deque[Entry] = collections.deque()
@@ -150,6 +152,7 @@ class Script:
             encoded = marshal.dumps((kind, strand, point, at, detail))
             self._note(encoded, False)
             self.recorded_bytes += len(encoded)
+            self.total_bytes += len(encoded)
         return at
 
     def start_afresh(self) -> None:

@@ -6,14 +6,20 @@ at the death is, on a new connection, and goes on if that is given the same answ
 
 from __future__ import annotations
 
+import _socket
 import asyncio
 import collections
+import contextlib
 import contextvars
+import errno
 import functools
 import io
+import os
 import pickle
+import time
 import types
-from asyncio import constants, transports
+import weakref
+from asyncio import constants, transports, trsock
 from typing import TYPE_CHECKING, Any
 
 from upwell._worker.inputs import outside
@@ -24,6 +30,10 @@ if TYPE_CHECKING:
 
 _MAX_RECORD_BYTES = 64 << 20
 """What is received is left out once the record since the last checkpoint is this long."""
+_MAX_RESENT_BYTES = 16 << 20
+"""A conversation that has lasted for this much of the record no longer keeps its actor from having an image."""
+_RELAY_REST_S = 0.005
+"""For the relay to get back to its wait, where an image can hold it."""
 _MAX_QUIET_ROUNDS = 64
 
 Event = tuple[int, str, Any]
@@ -39,6 +49,8 @@ class Connections:
         """Those that a replay has used, and that have no wire."""
         self.has_unsaved_end = False
         self._loop, self._rounds = loop, 0
+        self._left_out: list[tuple[Transport, Wire, int | None]] = []
+        """Of the image that is being taken, with their descriptors."""
 
     def post(self, transport: Transport, wire: Wire | None, kind: str, detail: Any) -> None:
         """For any thread."""
@@ -87,15 +99,33 @@ class Connections:
         return True
 
     def before_snapshot(self) -> list[int]:
-        """An image holds no socket. One that is idle is opened again for its next request."""
+        """An image holds no socket. One that is idle is opened again for its next request.
+
+        The others could be sent again only from the log. Once that is long, a recovered actor finds them reset.
+        """
+        total_bytes = self._loop.strand.turns.script.total_bytes
+        talking = [(it, it.wire) for it in self.open.values() if it.wire and not it.is_idle]
+        if any(total_bytes - it.began_at_bytes > _MAX_RESENT_BYTES for it, _ in talking):
+            self._left_out = [(transport, wire, wire.ask("suspend")) for transport, wire in talking]
         for transport in list(self.open.values()):
             if transport.is_idle and (wire := transport.wire):
                 transport.wire = None
                 wire.ask("hang_up")
-        return []
+        if self._left_out:
+            time.sleep(_RELAY_REST_S)
+        return [descriptor for _, _, descriptor in self._left_out if descriptor is not None]
 
     def after_snapshot(self, *, is_restored: bool) -> None:
-        pass
+        left_out, self._left_out = self._left_out, []
+        for transport, wire, descriptor in left_out:
+            if not is_restored:
+                wire.send("resume")
+                continue
+            if descriptor is not None:
+                with contextlib.closing(_socket.socket(_socket.AF_UNIX)) as unconnected:
+                    os.dup2(unconnected.fileno(), descriptor, inheritable=False)
+            transport.wire, transport.is_cut, self.behind[transport] = None, True, None
+            wire.send("abort")
 
 
 class _Absent(types.SimpleNamespace):
@@ -103,6 +133,27 @@ class _Absent(types.SimpleNamespace):
 
     def __getattr__(self, _name: str) -> Any:
         return lambda *_: None
+
+
+class _Socket:
+    """The relay closes the real one as soon as it is reset, which the actor's loop has yet to hear of."""
+
+    def __init__(self, real: Any, transport: Transport) -> None:
+        self._real, self._transport = real, weakref.ref(transport)
+
+    def __getattr__(self, name: str) -> Any:
+        def call(*args: Any) -> Any:
+            try:
+                return found(*args)
+            except OSError as error:
+                if error.errno != errno.EBADF or not (transport := self._transport()) or not transport._is_made:
+                    raise
+                details = transport._extra
+                return {"getsockopt": 0, "getsockname": details["sockname"], "getpeername": details["peername"]}.get(
+                    name
+                )
+
+        return call if callable(found := getattr(self._real, name)) else found
 
 
 _FlowControl: Any = transports._FlowControlMixin
@@ -119,6 +170,9 @@ class Transport(_FlowControl):  # type: ignore[misc]
         self.wire: Wire | None = None
         self.is_idle = False
         """It is between two HTTP requests."""
+        self.is_cut = False
+        """The start of its conversation is behind the image that it has come back in."""
+        self.began_at_bytes = loop.strand.turns.script.total_bytes
         self._protocol: Any = None
         self._factory, self._dial, self._tls, self._context = factory, dial, tls, contextvars.copy_context()
         self._held: list[tuple[Any, ...]] = []
@@ -155,12 +209,13 @@ class Transport(_FlowControl):  # type: ignore[misc]
 
     def begin_request(self, method: str, *, is_change: bool) -> None:
         self.is_idle, self._is_change = False, is_change
+        self.began_at_bytes = self._loop.strand.turns.script.total_bytes
         if method != "HEAD":
             self._send("await_response")
 
     def end_request(self) -> None:
         """It has been answered, or given up."""
-        self.is_idle = True
+        self.is_idle, self.is_cut = True, False
         self._end_conversation()
 
     def _end_conversation(self) -> None:
@@ -194,6 +249,8 @@ class Transport(_FlowControl):  # type: ignore[misc]
             return connections.post(self, None, "lost", None) if self._is_closing else None
         if self.is_idle:
             return
+        if self.is_cut:
+            return connections.post(self, None, "lost", ConnectionResetError("this actor has been recovered"))
         self.wire, self._is_unsaved = Wire(self._dial, functools.partial(connections.post, self)), self._is_change
         held, self._held = self._held, []
         for command in ("connect",), *held:
@@ -379,7 +436,7 @@ class Transport(_FlowControl):  # type: ignore[misc]
         if name in details:
             return default if details[name] is None else details[name]
         if real and (value := real.get_extra_info(name)) is not None:
-            return value
+            return trsock.TransportSocket(_Socket(value, self)) if name == "socket" else value  # type: ignore[arg-type]
         if name == "socket":
             return _Absent(getpeername=lambda: details["peername"], getsockname=lambda: details["sockname"])
         if name == "ssl_object" and self._tls:

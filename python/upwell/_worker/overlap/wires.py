@@ -32,6 +32,8 @@ class Wire(asyncio.Protocol):
 
     transport: Any = None
     _may_stay_open = False
+    _suspended: Any = None
+    """What the relay had been watching its socket for."""
 
     def __init__(self, dial: Dial, report: Callable[[Wire, str, Any], None]) -> None:
         self._report = functools.partial(report, self)
@@ -66,7 +68,7 @@ class Wire(asyncio.Protocol):
         return answers[-1]
 
     def _take(self, command: str, args: tuple[Any, ...]) -> None:
-        if command in ("abort", "hang_up", "read_on", "measure"):  # These wait for no other.
+        if command in ("abort", "hang_up", "read_on", "measure", "suspend", "resume"):  # These wait for no other.
             getattr(self, command)(*args)
         elif not self._is_over:
             self._commands.append((command, args))
@@ -174,6 +176,21 @@ class Wire(asyncio.Protocol):
     def hang_up(self, then: Callable[[], None]) -> None:
         self.abort()
         relay.loop().call_soon(then)
+
+    def suspend(self, answer: Callable[[int | None], None]) -> None:
+        """For an image, which leaves its socket out. The answer is that one's descriptor."""
+        sock = self.transport and not self._loss and self.transport.get_extra_info("socket")
+        if not sock or sock.fileno() < 0:
+            return answer(None)
+        with contextlib.suppress(KeyError):
+            self._suspended = relay.loop()._selector.unregister(sock.fileno())
+        return answer(sock.fileno())
+
+    def resume(self) -> None:
+        if (key := self._suspended) and not self._loss:
+            with contextlib.suppress(KeyError, OSError):
+                relay.loop()._selector.register(key.fd, key.events, key.data)
+        self._suspended = None
 
     def read_on(self) -> None:
         self._is_read = True
