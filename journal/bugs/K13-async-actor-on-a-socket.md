@@ -13,11 +13,17 @@ first answers are dropped if they are the old ones. An idle HTTP connection is h
 
 **Cost.** Two hops between threads for each answer, and up to two saves for a conversation that is not a `GET`. What is received stays in the record until a checkpoint, up to 64 MB. With 256 MB, large downloads took each node from 30 MB of memory to 640.
 
+## Datagrams
+
+Each send and each receipt on the loop's thread is now recorded (`_worker/overlap/datagrams.py`), whether by an endpoint, by `loop.sock_recv` or bare. A replay sends none, and its sockets are ready whenever they first were.
+One that is still waiting when the replay ends sends again as many of its last datagrams as had no answer. A send waits for no save, so one of an unanswered call may be made twice, as any datagram may come twice.
+The test is `async_actor_asks_by_datagrams.py`.
+
 ## Still open
 
 An open conversation whose answers differ the second time raises `ConnectionResetError`, though the actor lives. [F12](F12-other-clients.md) says why no engine can resume one.
 
-These are not recorded, so a replay talks again, and is ended if it differs: a server in the actor, a connection to the actor's own child, datagrams, `loop.sock_recv`, a thread's blocking socket, and what is
+These are not recorded, so a replay talks again, and is ended if a reply differs or the input never comes ([K51](K51-replay-reorders-async-calls.md)): a server in the actor, a connection to the actor's own child, `loop.sock_recv` on a stream, a thread's blocking socket, and what is
 received beyond 64 MB between two checkpoints. The actor is warned. TLS that a library does by itself above the transport, as anyio's, has other keys in a replay.
 
-`tests/bugs/checkpoints/async_actor_asks_by_datagrams.py` shows it for datagrams.
+`tests/bugs/checkpoints/async_actor_serves.py` shows it for a server.

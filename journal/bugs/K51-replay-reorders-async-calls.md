@@ -2,7 +2,7 @@
 
 **How it showed.** An async actor asked a server by ZeroMQ, or by datagrams, and was given the same answers in its replay. Yet it replied with an empty list after three acknowledged appends.
 
-**Cause.** Those sockets are not recorded ([K13](K13-async-actor-on-a-socket.md)), so the loop went another way. It then took in every call as soon as it could, though each had been made after the reply to the last.
+**Cause.** Those sockets were not recorded ([K13](K13-async-actor-on-a-socket.md)), so the loop went another way. It then took in every call as soon as it could, though each had been made after the reply to the last.
 
 **Fix.** Mail says which calls have ended since the last. A replay that has left its script still begins and cancels calls in their first order, each after those that had ended before it, on any of the actor's loops
 (`_worker/overlap/precedence.py`). A new call waits for those that had been answered. A first fix recorded only how many calls were running, so one that ended sooner let two others run side by side.
@@ -13,7 +13,7 @@
 | Whether such a replay went on or ended the actor depended on which difference it met first. So a second death ended it, and often the first | Any difference in a loop's rounds is let pass once it has watched a file. Replies and calls are still compared, and input that never comes still ends the actor |
 | The mail at which a replay had left its script stayed in the record, though it had not been delivered | Mail is taken off the script only when all of it has come |
 
-**Tests.** `async_replay_reorders_answered_calls.py` and `async_replays_go_other_ways.py`, in `tests/bugs/checkpoints`.
+**Test.** `tests/bugs/checkpoints/async_replays_go_other_ways.py`.
 
 **Cost.** A call's ID is in the record twice. A replay that has left its script sleeps as long as the first run did.
 

@@ -24,3 +24,6 @@ The threads of an executor still race (`hogwild_executor_dies.py`). The same rul
 Calls race too if one library call lasts over a second. Others must be let in by then, and a race cannot be recorded. Take a lock.
 
 The rule for executors also breaks programs that meet no failure. While four threads hashed, an async actor's `wait_for` of 0.1 s of sleeps missed its timeout of one second, and so did a plain actor's quick `status` call.
+
+A second attempt left the threads alone, and took a checkpoint with the reply whenever one had been preempted while it computed. Nothing tells a race from work on separate arrays, so every such actor paid:
+one that only read its 400 MB of weights fell from 76 calls a second to 0.7, and with 8 MB from 63 to 27. It saved `hogwild_executor_dies.py` in one run of two, and could not save an async actor that had another call running.

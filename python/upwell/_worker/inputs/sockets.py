@@ -55,7 +55,10 @@ def _check_sockets(socket: Any) -> None:
     def note(data: Any) -> None:
         global _received
         actor = process.actor
-        is_talking = Recorder.is_recording() and sys._getframe(2).f_code.co_name != "_read_from_self"
+        reader: Any = sys._getframe(2)
+        if reader.f_back and sites.is_by(reader, sites.Author.ENGINE):
+            reader = reader.f_back
+        is_talking = Recorder.is_recording() and reader.f_code.co_name != "_read_from_self"
         if is_talking:
             commands.note_conversation()
         if actor and not actor.overlap and (branch := Recorder.branch()) and not branch.id:

@@ -12,6 +12,7 @@ from typing import Any
 from upwell._native import Recorder
 from upwell._process import process
 from upwell._worker.inputs import conversations, maps, relay
+from upwell._worker.overlap import datagrams
 from upwell._worker.overlap.calls import Call
 from upwell._worker.overlap.mail import Mailbox
 from upwell._worker.overlap.spawning import here
@@ -65,6 +66,8 @@ class Loop(asyncio.SelectorEventLoop):
         process.snapshot_hooks.append(self.mailbox.connections)
         self.strangers = itertools.count()
         """Numbers the callbacks from threads that take no turns."""
+        if strand.turns.is_recorded:
+            datagrams.intercept()
         super().__init__(self.mailbox)
         self.set_task_factory(lambda _, coroutine, **options: self.begin(coroutine, self.call, **options))
 
@@ -150,6 +153,11 @@ class Loop(asyncio.SelectorEventLoop):
         transport = Transport(self, factory, dial, context)
         await transport.open()
         return transport, transport.get_protocol()
+
+    def _make_datagram_transport(self, sock: Any, *args: Any, **keywords: Any) -> Any:
+        if self.strand.turns.is_recorded:
+            datagrams.follows(sock)  # It may be ready before it has been used.
+        return super()._make_datagram_transport(sock, *args, **keywords)  # type: ignore[misc]
 
     async def start_tls(self, transport: Any, protocol: Any, sslcontext: Any, **options: Any) -> Any:
         if not isinstance(transport, Transport):

@@ -15,6 +15,7 @@ from collections.abc import Callable, Hashable
 from typing import Any
 
 from upwell import _futures
+from upwell._worker.overlap import datagrams
 from upwell._worker.overlap.precedence import Mark
 from upwell._worker.overlap.script import MAIL
 from upwell._worker.overlap.strands import PATIENCE_S, Strand
@@ -97,6 +98,8 @@ class Mailbox(selectors.DefaultSelector):
             strand.reach(may_yield=True)
         took_s, last_turn_at, events = time.monotonic() - self._round_began, strand.turn_at, None
         self.connections.end_round(is_last=timeout != 0)
+        if datagrams.unanswered and not strand.part.readings:
+            datagrams.go_live(self.get_map())
         if timeout != 0 and not strand.part.turns and not strand.part.readings:
             self.is_idle = True
             if not self._next_call() and not self._callbacks and not self.connections.news:
@@ -172,8 +175,10 @@ class Mailbox(selectors.DefaultSelector):
         if not all(watched.get(number, 0) & mask for number, mask in ready):
             self._strand.turns.go_another_way()
             return None
+        recorded = datagrams.descriptors() if ready else ()
+        given = [(key, key.events) for key in self.get_map().values() if key.fd in recorded]
         for tick in itertools.count() if ready else ():
-            found = {self._numbers[key.fd]: (key, mask) for key, mask in super().select(0)}
+            found = {self._numbers[key.fd]: (key, mask) for key, mask in (*super().select(0), *given)}
             if all(number in found and found[number][1] & mask for number, mask in ready):
                 return [(found[number][0], mask) for number, mask in ready]
             if clock.elapsed_s() > patience_s:

@@ -1,0 +1,121 @@
+"""The datagrams of an async actor's loops. A replay sends none, and is given those that were received.
+
+A socket that is still waiting when the replay is over has lost its answers with the old process. So it sends its last
+datagrams again, as many as it had sent more than it had received.
+"""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import functools
+import socket
+import weakref
+from collections.abc import Callable, Container
+from typing import Any
+
+from upwell._native import Recorder
+from upwell._recording import recall, record, replayed, site_of, unrecorded
+from upwell._worker.inputs import conversations, sites
+from upwell._worker.overlap.spawning import here
+
+_MAX_UNANSWERED = 64
+_FOLLOWED, _SENT, _RECEIVED = (site_of("datagram", it) for it in ("followed", "sent", "received"))
+
+_is_followed: weakref.WeakKeyDictionary[Any, bool] = weakref.WeakKeyDictionary()
+unanswered: weakref.WeakKeyDictionary[Any, collections.deque[Callable[[], object]]] = weakref.WeakKeyDictionary()
+"""The sends that a replay has left out."""
+
+
+def descriptors() -> set[int]:
+    """Of the sockets that are ready in a replay whenever they first were."""
+    return {sock.fileno() for sock, is_followed in list(_is_followed.items()) if is_followed}
+
+
+def go_live(watched: Container[Any]) -> None:
+    for sock in list(unanswered):
+        if sock.fileno() < 0:
+            del unanswered[sock]
+        elif sock.fileno() in watched:
+            _send_again(sock)
+
+
+def _send_again(sock: Any) -> None:
+    for send in unanswered.pop(sock, ()):
+        with contextlib.suppress(OSError):
+            send()
+
+
+def follows(sock: Any) -> bool:
+    """Not if the other end may be the actor's own thread or child, which must be sent the same."""
+    if not (strand := here.strand) or not strand.loop or sock.type != socket.SOCK_DGRAM or not Recorder.is_recording():
+        return False
+    if sock not in _is_followed:
+        has_thread = any(it.thread and not it.is_pooled for it in list(strand.turns.strands.values()))
+        _is_followed[sock] = replayed(_FOLLOWED, lambda: not has_thread and not conversations.may_die_too("localhost"))
+    return _is_followed[sock]
+
+
+def _carry_out(site: int, act: Callable[[], Any]) -> Any:
+    try:
+        with unrecorded():
+            value = act()
+    except OSError as error:
+        record(site, error)
+        raise
+    return record(site, value)
+
+
+def _outcome(entry: Any) -> Any:
+    if isinstance(entry, OSError):
+        raise entry
+    return entry
+
+
+def _sending(real: Any) -> Any:
+    def send(sock: Any, data: Any, /, *args: Any) -> Any:
+        if not follows(sock):
+            return real(sock, data, *args)
+        if not (past := recall(_SENT)):
+            return _carry_out(_SENT, lambda: real(sock, data, *args))
+        count, left_out = _outcome(past[0]), unanswered.setdefault(sock, collections.deque(maxlen=_MAX_UNANSWERED))
+        left_out.append(functools.partial(_send_by, weakref.ref(sock), real, bytes(data), *args))
+        return count
+
+    return send
+
+
+def _send_by(reference: Any, real: Any, *args: Any) -> None:
+    real(reference(), *args)
+
+
+def _receiving(real: Any, *, has_buffer: bool) -> Any:
+    def receive(sock: Any, /, *args: Any, **keywords: Any) -> Any:
+        if not follows(sock):
+            return real(sock, *args, **keywords)
+        buffer = conversations.bytes_of(args[0] if args else keywords["buffer"]) if has_buffer else memoryview(b"")
+
+        def act() -> tuple[Any, bytes]:
+            value = real(sock, *args, **keywords)
+            return value, bytes(buffer[: value[0] if type(value) is tuple else value]) if has_buffer else b""
+
+        if not (past := recall(_RECEIVED)):
+            _send_again(sock)
+            return _carry_out(_RECEIVED, act)[0]
+        value, content = _outcome(past[0])
+        if content:
+            buffer[: len(content)] = content
+        if left_out := unanswered.get(sock):
+            left_out.popleft()
+        return value
+
+    return receive
+
+
+@functools.cache
+def intercept() -> None:
+    cls = socket.socket
+    for name in "send", "sendall", "sendto":
+        sites.replace(cls, name, _sending(getattr(cls, name)))
+    for name in "recv", "recvfrom", "recv_into", "recvfrom_into":
+        sites.replace(cls, name, _receiving(getattr(cls, name), has_buffer=name.endswith("_into")))
