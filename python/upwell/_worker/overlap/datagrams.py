@@ -6,6 +6,7 @@ datagrams again, as many as it had sent more than it had received.
 
 from __future__ import annotations
 
+import _socket
 import collections
 import contextlib
 import functools
@@ -16,10 +17,12 @@ from typing import Any
 
 from upwell._native import Recorder
 from upwell._recording import recall, record, replayed, site_of, unrecorded
-from upwell._worker.inputs import conversations, sites
+from upwell._worker.inputs import conversations, outside, sites
 from upwell._worker.overlap.spawning import here
 
 _MAX_UNANSWERED = 64
+_number_of = _socket.socket.fileno
+"""To ask the socket itself would count as listening."""
 _FOLLOWED, _SENT, _RECEIVED = (site_of("datagram", it) for it in ("followed", "sent", "received"))
 
 _is_followed: weakref.WeakKeyDictionary[Any, bool] = weakref.WeakKeyDictionary()
@@ -29,20 +32,20 @@ unanswered: weakref.WeakKeyDictionary[Any, collections.deque[Callable[[], object
 
 def descriptors() -> set[int]:
     """Of the sockets that are ready in a replay whenever they first were."""
-    return {sock.fileno() for sock, is_followed in list(_is_followed.items()) if is_followed}
+    return {_number_of(sock) for sock, is_followed in list(_is_followed.items()) if is_followed}
 
 
 def go_live(watched: Container[Any]) -> None:
     for sock in list(unanswered):
-        if sock.fileno() < 0:
+        if _number_of(sock) < 0:
             del unanswered[sock]
-        elif sock.fileno() in watched:
+        elif _number_of(sock) in watched:
             _send_again(sock)
 
 
 def _send_again(sock: Any) -> None:
     for send in unanswered.pop(sock, ()):
-        with contextlib.suppress(OSError):
+        with unrecorded(), contextlib.suppress(OSError):
             send()
 
 
@@ -77,7 +80,9 @@ def _sending(real: Any) -> Any:
         if not follows(sock):
             return real(sock, data, *args)
         if not (past := recall(_SENT)):
-            return _carry_out(_SENT, lambda: real(sock, data, *args))
+            count = _carry_out(_SENT, lambda: real(sock, data, *args))
+            outside.save(waits=False)
+            return count
         count, left_out = _outcome(past[0]), unanswered.setdefault(sock, collections.deque(maxlen=_MAX_UNANSWERED))
         left_out.append(functools.partial(_send_by, weakref.ref(sock), real, bytes(data), *args))
         return count
