@@ -91,6 +91,8 @@ class _Order:
     def end(self) -> None:
         for _ in self._script:
             _take_turn()
+        if self._asked and not self._script:
+            self._note(_Wakeup(0, 0))  # It never comes, so a replay keeps the rest back for the loop's next run.
         self._let_go()
         self.begin(None, None)
 
@@ -131,13 +133,17 @@ class _Order:
         if self._script and wakeup.name in self._asked:
             self._held[wakeup.name] = action
             return True
-        if self._branch and wakeup.name in self._asked:
+        if wakeup.name in self._asked:
+            self._note(wakeup)
+        self.forget(wakeup)
+        return False
+
+    def _note(self, wakeup: _Wakeup) -> None:
+        if self._branch:
             callbacks, after_s = self._callbacks if self._is_busy() else None, time.monotonic() - self._woken_at
             branches.run_as(self._branch, record, _WOKEN, (self._place, wakeup.name, wakeup.owner, callbacks, after_s))
             self._place, self._callbacks, self._woken_at = self._place + 1, 0, time.monotonic()
             _take_turn()
-        self.forget(wakeup)
-        return False
 
     def _wakeup_of(self, handle: Any) -> _Wakeup | None:
         if type(handle._callback) is types.FunctionType and handle._callback.__name__ == "_set_state" and handle._args:
