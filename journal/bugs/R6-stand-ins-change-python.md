@@ -24,6 +24,15 @@ These still differ, and no program is known to depend on them: a mock of `random
 pickled, and an unclosed `scandir` gives no warning; a connection's `type()` is a subclass of `sqlite3.Connection`; `as_completed` keeps its last future
 until the next; a timer's debugging traceback has one more frame; and SIGINT's handler reads as `SIG_DFL`, so that one from outside ends a worker.
 
+The suites of sockets, signals, commands, selectors and asyncio were run again in plain, threaded and async actors, and compared with plain Python on its main thread and on another. Beyond the above, these differ:
+
+| Test | Why |
+|---|---|
+| `test_pidfd_send_signal` | It sends itself SIGINT through a descriptor, which counts as one from outside |
+| `test_asyncio_run_without_uncancel`, and the `test_interrupt_` ones were left out with it | `asyncio.run` handles SIGINT only if it finds Python's own handler. So `interrupt_main()` raises `KeyboardInterrupt` at once, and does not cancel the task first |
+| `test_invalid_args` | `Popen` with no command raises `KeyError`, not `TypeError` |
+| `test_proc_exited`, `test_subprocess_repr` | Their process is a mock, which claims to have any attribute |
+
 Each branch's clock was at first estimated apart, so a coroutine or a thread was shown an earlier time than another had just seen. A reading is now
 estimated only if nobody else in the process has had a recorded one since the last: `clock_goes_back_between_coroutines.py`.
 
