@@ -33,8 +33,9 @@ A layer with a parametrization, such as a spectral norm, is now pickled.
 
 The tests are `tests/recovery/test_process.py` and `pickled_actor_loses_a_handler.py`. Each pickle makes some forty more system calls. An actor that is now refused, and can have no image, keeps all of its calls.
 
-Six of the fifty-two were still wrong. Five are now right: a pickle holds what the actor's own code gave to `atexit` and `weakref.finalize` (`_worker/checkpoints/cleanups.py`) and to `copyreg`, its filters of warnings, and
-`share_memory_`. The test is `pickled_actor_loses_an_exit_hook.py`. An actor whose exit hook cannot be pickled now has no pickle. One that restores itself by hooks must set its cleanups again, since an old one could close
+Six of the fifty-two were still wrong. They are now right: a pickle holds what the actor's own code gave to `atexit` and `weakref.finalize` (`_worker/checkpoints/cleanups.py`) and to `copyreg`, its filters of warnings, and
+`share_memory_`. It names a string that is one of the script's variables, so that `is` still finds it. The tests are `pickled_actor_loses_an_exit_hook.py` and `pickled_actor_loses_a_strings_identity.py`.
+ An actor whose exit hook cannot be pickled now has no pickle. One that restores itself by hooks must set its cleanups again, since an old one could close
 a descriptor that is no longer its own.
 
 ## Fewer pickles
@@ -49,7 +50,7 @@ A database in WAL mode was not tried. A restored connection would trust an index
 
 ## Still open
 
-An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7. The sixth uses `is` on a string: `pickled_actor_loses_a_strings_identity.py`. To cure that, the pickler would have to look up every
-string, which was not tried. No list will be whole. Such an actor is one with a GPU, a writable map or a database in WAL mode, one with a socket or a child
+An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7. One is a hook of `sys.addaudithook`: `pickled_actor_loses_an_audit_hook.py`.
+No list will be whole. Such an actor is one with a GPU, a writable map or a database in WAL mode, one with a socket or a child
 process once it has worked for some twenty seconds, and one with threads for the call that could not be replayed. [K11](K11-actors-on-real-libraries.md) took open files, other databases and HTTP connections off that list.
 The rest have state outside the process, which no image holds, so the only other choice is to keep all of their calls for ever.

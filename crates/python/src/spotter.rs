@@ -2,12 +2,24 @@
 //! object, and in Python it would take several times as long as all the rest.
 
 use std::ptr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use pyo3::{buffer::PyUntypedBuffer, types::PyList};
+use pyo3::{
+    buffer::PyUntypedBuffer,
+    types::{PyList, PyString},
+};
 use pyo3::{ffi, prelude::*};
 use rustc_hash::FxHashMap;
 
 type ByAddress<T> = FxHashMap<usize, T>;
+
+const STRING_MARKS: usize = 4093;
+/// By address. A short string is looked up only if one that has a name shares its mark.
+static MARKS: [AtomicBool; STRING_MARKS] = [const { AtomicBool::new(false) }; STRING_MARKS];
+
+fn mark_of(string: *mut ffi::PyObject) -> &'static AtomicBool {
+    &MARKS[string.addr() % STRING_MARKS]
+}
 
 #[pyclass(module = "upwell._native")]
 #[derive(Default)]
@@ -24,7 +36,10 @@ impl Spotter {
         Self::default()
     }
 
-    fn name(&mut self, object: Py<PyAny>, name: Py<PyAny>) {
+    fn name(&mut self, py: Python, object: Py<PyAny>, name: Py<PyAny>) {
+        if object.bind(py).is_exact_instance_of::<PyString>() {
+            mark_of(object.as_ptr()).store(true, Relaxed);
+        }
         self.names.entry(object.as_ptr().addr()).or_insert((object, name));
     }
 
@@ -56,7 +71,7 @@ pub fn address_of(exporter: &Bound<PyAny>) -> PyResult<usize> {
     Ok(PyUntypedBuffer::get(exporter)?.buf_ptr().addr())
 }
 
-/// A function that gives `None` for a number or a short string, and passes any other object, and NaN, to `spot`.
+/// A function that gives `None` for a number or a short string with no name, and passes any other object, and NaN, to `spot`.
 /// Most objects are such, and to enter a method of ours takes longer than to pickle one.
 #[pyfunction]
 pub fn past_scalars<'py>(spot: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
@@ -76,8 +91,8 @@ unsafe extern "C" fn call_unless_scalar(spot: *mut ffi::PyObject, object: *mut f
     unsafe {
         let is_float = ffi::PyFloat_CheckExact(object) != 0 && !ffi::PyFloat_AsDouble(object).is_nan();
         let is_number = is_float || ffi::PyLong_Check(object) != 0;
-        if is_number || (ffi::PyUnicode_CheckExact(object) != 0 && ffi::PyUnicode_GetLength(object) < SHORT_CHARACTERS)
-        {
+        let is_short = ffi::PyUnicode_CheckExact(object) != 0 && ffi::PyUnicode_GetLength(object) < SHORT_CHARACTERS;
+        if is_number || (is_short && !mark_of(object).load(Relaxed)) {
             return ffi::Py_NewRef(ffi::Py_None());
         }
         ffi::PyObject_CallOneArg(spot, object)

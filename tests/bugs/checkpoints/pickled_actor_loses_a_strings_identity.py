@@ -1,20 +1,20 @@
-# Bug K4: open.
-"""An actor has asked for pickles, and compares a string with a global by `is`. After its node's death they are two
-objects, and nothing is said. They should be one."""
+# Bug K4: fixed.
+"""An actor has asked for pickles, and compares a string with a global by `is`. After its node's death they were two
+objects, and nothing was said. They should be one."""
 
 from harness import *
 from _tools import *
 
-TRAINING = "in training"
+TRAINING, RESTING = "in training", "RESTING"
 
 
 @ray.remote(checkpoint="pickle")
 class Trainer:
     def __init__(self):
-        self.mode = TRAINING
+        self.mode, self.counts = TRAINING, {RESTING: 0}
 
-    def is_training(self):
-        return self.mode is TRAINING
+    def is_training(self, mode=TRAINING):
+        return self.mode is TRAINING is mode and next(iter(self.counts)) is RESTING
 
 
 def main():

@@ -146,6 +146,8 @@ class Variables:
                 self._unmeasured.append((scope, name, value))
             elif has_travelled or (name in scopes.DEFAULTS and scope.is_early):
                 scope.settled[name] = value
+                if type(value) is str and len(value) > 1:  # The instance may hold it, and compare it by `is`.
+                    self._spotter.name(value, _copy_of_path((*scope.path, name)))
             else:
                 scope.data[name] = value, None
         if is_function and owner.__closure__:
@@ -320,3 +322,8 @@ def _describe(scope: _Scope, name: Any) -> str:
         name = scope.owner.__code__.co_freevars[name]
     owner = getattr(scope.owner, "__qualname__", None) or getattr(scope.owner, "__name__", None)
     return f"{owner}.{name}" if owner else f"the global {name}"
+
+
+def _copy_of_path(path: Path) -> Path:
+    """One of its own steps may be the very string that it names."""
+    return tuple("".join(list(step)) if type(step) is str else step for step in path)
