@@ -24,6 +24,7 @@ stands still until its image has been written, since the writer shares the lock.
 What an *unanswered* call had written to LMDB, or to an HDF5 file that it then closed, was written again. Another process may use such a file at any time, so nothing was put back.
 
 [A claim](K54-restore-undoes-anothers-writes.md) now says whether one has. A plain actor's image holds these files too, and a restore puts them back if every change since is its own and it can have their locks to itself.
+If they have been written to, it waits a minute for that, since a node that is cut off leaves its worker alive.
 Otherwise it goes on with them as they are (`_worker/snapshots/shared_files.py`). A file that is closed again is known by its lock, for which `flock` and `fcntl` have detours once the actor has had an image with a reply.
 
 The test is `unanswered_call_writes_a_shared_file_twice.py`. By hand, LMDB with and without `writemap`, and h5py and DuckDB opened in each call, were each exact through twenty kills at random moments. With two
@@ -36,6 +37,7 @@ Each such image reads up to 64 MB more. A call of twenty commits to a small LMDB
 An unanswered call's writes are still made twice in these cases.
 
 - Another process has used the file since the image. No restore can part the two's writes, so that stays.
+- Another process keeps a lock on it for over a minute, as one on a frozen node may. There is a warning.
 - The file has over 64 MB: `unanswered_call_writes_a_large_file_twice.py`. If it is kept locked, there is a warning. The detours could save what each write overwrites, which was not tried.
 - The constructor had not ended, or the file is closed by each call and this was one of the first two that wrote to it.
 

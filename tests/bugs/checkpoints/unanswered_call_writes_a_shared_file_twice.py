@@ -33,7 +33,14 @@ def main():
     (path := Path(DIR, "brief")).write_text("w" * 20)
     brief = ray.remote(Brief).remote(path)
     get([shared.insert.remote(), *(brief.insert.remote() for _ in range(3))])
-    found = [survives_a_cut(shared, f"{DIR}/shared"), survives_a_cut(brief, path)]
+    with open(f"{DIR}/shared") as file:  # As a process would that has been cut off, and has yet to end.
+        fcntl.flock(file, fcntl.LOCK_SH)
+        inserted = shared.insert.remote(stalls=True)
+        until(lambda: os.path.lexists(f"{DIR}/shared.stalled"))
+        os.kill(int(os.readlink(f"{DIR}/shared.stalled")), signal.SIGKILL)
+        cut = survives_a_cut(brief, path)
+        ray.wait([inserted], timeout=2.5)
+    found = [answer(inserted), cut]
     os.unlink(f"{path}.stalled")
     inserted = brief.insert.remote(stalls=True)
     until(lambda: os.path.lexists(f"{path}.stalled"))

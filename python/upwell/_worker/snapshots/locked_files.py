@@ -273,7 +273,7 @@ class LockedFiles:
                 with _opened_for_update(file) as descriptor:
                     put_back(file.path, descriptor, saved[file.path])
             elif file.is_owned and file.has_changed():
-                _warn(file.path, "is too large to be put back, so it may have part of an unanswered call in it")
+                warn(file.path, "is too large to be put back, so it may have part of an unanswered call in it")
             if file.is_reopened:
                 fcntl.fcntl(file.descriptor, fcntl.F_SETFL, file.flags)
                 os.lseek(file.descriptor, file.position, os.SEEK_SET)
@@ -410,7 +410,7 @@ def _lock(path: str, descriptor: int, locks: list[Lock]) -> None:
     ticks = 0
     while not all(lock.try_to_take(descriptor) for lock in locks):
         if (ticks := ticks + 1) == _QUIET_TICKS:
-            _warn(path, "has been locked by another process, so it waits until that lets go")
+            warn(path, "has been locked by another process, so it waits until that lets go")
         time.sleep(_LOCK_TICK_S)
 
 
@@ -436,10 +436,10 @@ def remove(paths: set[str]) -> None:
 def _place_aside(path: str) -> str:
     """A claim goes by sizes and dates, which another process could have left as they were."""
     folder = os.path.join(tempfile.gettempdir(), "upwell-undone-*")
-    _warn(path, f"has been put back as it was before the calls that are run again. What it held is kept in {folder}")
+    warn(path, f"has been put back as it was before the calls that are run again. What it held is kept in {folder}")
     return os.path.join(tempfile.mkdtemp(prefix="upwell-undone-"), os.path.basename(path))
 
 
-def _warn(path: str, news: str) -> None:
+def warn(path: str, news: str) -> None:
     if process.actor:
         process.actor.warn(f"{path} {news}", f"is being recovered. Its file {path} {news}.")

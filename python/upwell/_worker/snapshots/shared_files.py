@@ -20,7 +20,9 @@ from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, File, Lock, LockedFiles
 
 _MAX_CLOSED_FILES = 4
-_LOCK_TRIES = 50
+_PATIENCE_S = 1.0
+_PATIENCE_IF_WRITTEN_S = 60.0
+"""The process that this one replaces may have been cut off, and have yet to end. But a reader may stay for ever."""
 _LOCK_TICK_S = 0.02
 
 
@@ -38,6 +40,11 @@ class _Copy(NamedTuple):
         with contextlib.suppress(OSError):
             return os.stat(self.path).st_ino == self.status.st_ino and has_only_changes_of(self.path, self.tenure)
         return False
+
+    def is_written(self) -> bool:
+        """A table of locks changes at every read."""
+        status, is_table = os.stat(self.path), self.is_mapped and self.locks
+        return not is_table and (status.st_size, status.st_mtime_ns) != (self.status.st_size, self.status.st_mtime_ns)
 
 
 class SharedFiles:
@@ -103,12 +110,15 @@ class SharedFiles:
         with contextlib.ExitStack() as stack:
             opened = [(it, stack.enter_context(io.FileIO(it.path, "r+")).fileno()) for it in group]
             locks = [(Lock(kind, True, 0, 0), descriptor) for it, descriptor in opened for kind in it.locks]
-            for _ in range(_LOCK_TRIES):  # The process that this one replaces may have yet to end.
-                if all(lock.try_to_take(descriptor) for lock, descriptor in locks):
-                    break
+            began_s = time.monotonic()
+            while not all(lock.try_to_take(descriptor) for lock, descriptor in locks):
+                written = [it.path for it in group if it.is_written()]
+                patience_s = _PATIENCE_IF_WRITTEN_S if written else _PATIENCE_S
+                if time.monotonic() - began_s > patience_s or not all(it.is_own() for it in group):
+                    for path in written:
+                        locked_files.warn(path, "is in use by another process, so a call may write to it twice")
+                    return
                 time.sleep(_LOCK_TICK_S)
-            else:
-                return
             if all(it.is_own() for it in group):
                 for copy, descriptor in opened:
                     claim_file(copy.path, tenure=copy.tenure)
