@@ -39,7 +39,8 @@ An unanswered call's writes are still made twice in these cases.
 - Another process has used the file since the image. No restore can part the two's writes, so that stays.
 - Another process keeps a lock on it for over a minute, as one on a frozen node may. There is a warning.
 - The file has over 64 MB: `unanswered_call_writes_a_large_file_twice.py`. If it is kept locked, there is a warning. The detours could save what each write overwrites, which was not tried.
-- The constructor had not ended, or the file is closed by each call and this was one of the first two that wrote to it.
+- The constructor had not ended, or is run again because its node was cut off in the very first call, as happened in most trials of that with LMDB.
+- The file is closed by each call and this was one of the first two that wrote to it.
 
 An actor with threads can still die in its replay if it has a large or shared file, opens one in a method and dies within seconds, or opens and closes it in each call. To put a shared file back would undo answered calls
 for as long as the replay took, while others can read and write it.
