@@ -6,6 +6,8 @@
 
 **Fix.** Each import is a branch of its step, named after the module, with inputs and a stream of its own (`_worker/inputs/importing.py`).
 
+That at first put PyTorch's seed in the branch of its import, where a worker that had it already did not look (`tests/bugs/reruns/torch_is_imported_by_one_attempt.py`). It is now kept with the step itself.
+
 Two readings depended on the worker in the same way, and are now recorded whole: `psutil.cpu_percent`, and the hardware address in `uuid1`.
 
 **Tests.** `test_what_an_import_reads_takes_the_place_of_nothing_that_its_step_reads` and the next.

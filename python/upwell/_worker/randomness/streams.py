@@ -14,7 +14,7 @@ from typing import Any
 from upwell._native import GeneratorGuard, Recorder
 from upwell._process import process
 from upwell._recording import site_of
-from upwell._worker.inputs import entropy, sites
+from upwell._worker.inputs import branches, entropy, sites
 
 SEED_BYTES = 32
 _MAIN, _UNRECORDED = 0, -1
@@ -119,8 +119,11 @@ class Generator(abc.ABC):
         if stream.state is not None:
             self.set_state(stream.state)
             stream.state = None
-        if branch in (_MAIN, _UNRECORDED) or stream.is_new:
+        if branch in (_MAIN, _UNRECORDED):
             self._renew()
+        elif stream.is_new and (own := Recorder.branch()):
+            # The seed is the whole step's. Another attempt need not have this branch, if it is an import.
+            branches.run_as(own.sibling(_MAIN), self._renew)
         if stream.seed:
             self.set_seed(stream.seed + self.name.encode())
             stream.seed = None
