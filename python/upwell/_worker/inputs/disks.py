@@ -32,8 +32,8 @@ _PUT_BACK = "user.upwell.put_back"
 is_guarded = False
 """This is `upwell replay`, which has no private view of the disks and must leave them alone."""
 
-_creations: dict[str, tuple[int, bool]] = {}
-"""By path, the site at which its removal is to be noted, and whether it is temporary."""
+_creations: dict[str, tuple[int, bool, bytes | None]] = {}
+"""By path, the site at which its removal is to be noted, whether it is temporary, and the step that made it."""
 _remade: dict[str, str] = {}
 """Each with its flag."""
 _put_back: set[str] = set()
@@ -89,11 +89,17 @@ def _is_within(path: str, others: Iterable[str]) -> bool:
 
 def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool = False) -> None:
     path, site = os.path.normpath(path), site_of("removal", token)
-    _creations[path] = site, is_temporary or _creations.pop(path, (0, False))[1]
+    step = branch.step if (branch := Recorder.branch()) else None
+    _creations[path] = site, is_temporary or _creations.pop(path, (0, False))[1], step
     if len(_creations) > _MAX_CREATIONS:
         _creations.pop(next(iter(_creations.copy())), None)
     if is_logged and recall(site) and not is_remade(path):
         _begin_to_remake(path)
+
+
+def creations_of(step: bytes) -> dict[str, bool]:
+    """What it has made and not removed, each with whether it is temporary."""
+    return {path: is_temporary for path, (_, is_temporary, maker) in _creations.copy().items() if maker == step}
 
 
 def _begin_to_remake(path: str) -> None:
@@ -112,7 +118,7 @@ def _begin_to_remake(path: str) -> None:
 
 def note_removal(path: str, *, is_move: bool) -> None:
     """Before it is made. Others may write to the name of a file that is moved, unless that is a temporary one."""
-    site, is_temporary = _creations.pop(os.path.normpath(path), (0, False))
+    site, is_temporary, _ = _creations.pop(os.path.normpath(path), (0, False, None))
     if site and (is_temporary or not is_move or _is_folder(path)):
         record(site, None)
 
