@@ -30,7 +30,7 @@ The test is `another_programs_group_keeps_a_suspended_ones_gpu.py`, which has an
 
 ## Still open
 
-Nothing is taken back from an actor with `recovery="restart"` (`restarting_actor_keeps_a_suspended_ones_gpu.py`), nor from a group in which one is running, or a task with `max_retries=0`. Removing the other, or adding a node, ends the wait.
+Nothing is taken back from an actor with `recovery="restart"` (`restarting_actor_keeps_a_suspended_ones_gpu.py`), nor from a group while one is running in it, or a task with `max_retries=0`. Removing the other, or adding a node, ends the wait.
 
 No rule can serve both. Until it returns, a frozen driver looks just like a dead one. If the room is not lent, the newcomer waits an hour for a driver that is dead, as every second run of a script would.
 If it is lent and taken back, the newcomer loses state that it cannot get again, though it met no failure. What is left is that the driver which froze waits, and loses nothing.

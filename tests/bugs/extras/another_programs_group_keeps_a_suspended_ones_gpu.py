@@ -54,8 +54,11 @@ def main():
     servers = [Server.options(**place).remote() for place in places]
     with paused(node, script.pid):
         get([server.call.remote() for server in servers], 60)
+        # This may not be run twice, and lasts longer than a lender's room is kept for it at first.
+        once = ray.remote(num_cpus=0, max_retries=0, scheduling_strategy=seat(arm))(lambda: time.sleep(13)).remote()
     print(file=script.stdin, flush=True)
-    got = outcome(lambda: script.stdout.readline().strip(), 20)
+    got = outcome(lambda: script.stdout.readline().strip(), 35)
+    get(once)
     return differs([got, answer([server.call.remote() for server in servers], 30)], ["2 2 moved", [2, 2, 2]])
 
 

@@ -219,7 +219,13 @@ impl Suspension {
                 return !loan.is_over();
             }
             let until = *loan.recalled_until.get_or_insert(now + RECALL_PATIENCE);
-            if until <= now + (RECALL_PATIENCE - STRANGERS_GRACE) {
+            let after_grace = now + (RECALL_PATIENCE - STRANGERS_GRACE);
+            if until <= after_grace {
+                // A group's task that cannot be stopped will end, and meanwhile nobody is held up.
+                if loan.borrowers.is_empty() && loan.strangers.iter().any(|id| self.reserved.contains_key(&id.group()))
+                {
+                    loan.recalled_until = Some(after_grace);
+                }
                 loan.recall_from_strangers(ledger, executor, &self.reserved);
             }
             now < until
