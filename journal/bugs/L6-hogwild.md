@@ -27,3 +27,6 @@ The rule for executors also breaks programs that meet no failure. While four thr
 
 A second attempt left the threads alone, and took a checkpoint with the reply whenever one had been preempted while it computed. Nothing tells a race from work on separate arrays, so every such actor paid:
 one that only read its 400 MB of weights fell from 76 calls a second to 0.7, and with 8 MB from 63 to 27. It saved `hogwild_executor_dies.py` in one run of two, and could not save an async actor that had another call running.
+
+Calls with no lock can still race on an overloaded machine. Four calls that updated one array in a loop, beside one that sorted it without end, were given two deaths. The actor died of its replay in three runs of seven,
+at a load of 60 to 90 on 32 cores. The cause has not been found. Left to try: whether a thread that waits over 20 ms for the interpreter's lock is taken to be waiting in its library.
