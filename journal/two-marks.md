@@ -108,6 +108,7 @@ so both went in the next commit but one. They were not tried apart.
   marks are close together, and we did not count how often a cut fell between them. Before that fault was dealt, one run of 150 s
   with seed 1 passed, and so did one of 60 s with seed 2 and `--only kill_everything power_loss kill_machine`. An earlier run failed
   with 241 violations. The checker's own witness had diverged, as it then did with `disk` too, and the rest were not traced one by one.
+  [A later attempt](failures-that-came-and-went.md) did not reproduce it.
 
 **What failed.** At first 19 of 400 seeds lost mirrored records when processes were only killed. The fault was the simulated disk's. It
 pads a file with zeros when its writer dies, as direct writes leave it, and did so in front of the frames that were still in the page

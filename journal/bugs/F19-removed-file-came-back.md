@@ -6,7 +6,7 @@
 
 **Fix.** A restore notes the files and folders that it had to make. When the replay comes to a logged removal or move of one, it takes that away (`disks.take_away`).
 
-**Test.** `test_a_file_that_was_open_in_a_savepoint_does_not_come_back_once_it_is_gone` in `tests/recovery/test_snapshots.py`. The same line for pickles has no test of its own.
+**Test.** `test_a_file_that_was_open_in_a_savepoint_does_not_come_back_once_it_is_gone` in `tests/recovery/test_snapshots.py`. Its like for a pickle is in `test_corners.py`.
 
 **Cost.** An image's header lists the paths of its outputs.
 

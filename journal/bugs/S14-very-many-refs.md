@@ -10,7 +10,7 @@ the shard from saving too.
 - A client waits for a long list, or gets it, in parts of 131,072, and releases refs 8,192 at a time.
 - A shard gives up at most 131,072 holds at once, and leaves the rest to later records.
 
-**Tests.** `cluster/long_lists_are_read_in_parts.py`, those of `long_wait.rs` in the client, and `the_refs_in_a_huge_value…` in the store.
+**Tests.** `cluster/long_lists_are_read_in_parts.py`, those of `long_wait.rs` and the two `…in_parts` in the client, and `the_refs_in_a_huge_value…` in the store.
 The program of three million refs was run by hand, and is not a test.
 
 **Cost.** A wait for only some of such a list may notice them late, by half a second for each part. In a task, a timeout
