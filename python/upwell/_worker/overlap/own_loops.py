@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import functools
 import sys
-import weakref
 from typing import Any
 
 from upwell._worker.imports import when_imported
@@ -52,18 +51,15 @@ def _adapt(asyncio: Any) -> None:
 
 def _watch_ways_in(asyncio: Any) -> None:
     for name in _WAYS_IN:
-        setattr(asyncio.SelectorEventLoop, name, _opening(name, getattr(asyncio.SelectorEventLoop, name)))
+        setattr(asyncio.SelectorEventLoop, name, _opening(getattr(asyncio.SelectorEventLoop, name)))
+    asyncio.SelectorEventLoop._run_once = _Round(asyncio.SelectorEventLoop._run_once)
 
 
-def _opening(name: str, real: Any) -> Any:
+def _opening(real: Any) -> Any:
     """An actor's own loop is left as it is. For any other, these frames are a library's."""
 
     def call(loop: Any, *args: Any, **keywords: Any) -> Any:
         loop._upwell_is_open = True
-        if name == "run_in_executor" and (strand := here.strand):
-            # Its executor's threads take no turns, so which locks it takes for their sake differs from run to run.
-            loop._run_once = functools.partial(_run_once, weakref.ref(loop))
-            strand.turns.loose.add(strand)
         return real(loop, *args, **keywords)
 
     class Method:
@@ -73,5 +69,20 @@ def _opening(name: str, real: Any) -> Any:
     return Method()
 
 
-def _run_once(reference: Any) -> None:
-    type(loop := reference())._run_once(loop)
+class _Round:
+    """Which locks a strand's own loop takes for its futures differs from run to run, so they count as a library's."""
+
+    def __init__(self, real: Any) -> None:
+        self._real = real
+
+    def __get__(self, loop: Any, cls: Any = None) -> Any:
+        is_own = loop is not None and here.strand and not hasattr(loop, "strand")
+        return functools.partial(self._run, loop) if is_own else self._real.__get__(loop, cls)
+
+    def _run(self, loop: Any) -> None:
+        if (strand := here.strand) and hasattr(loop, "_upwell_is_open"):
+            strand.turns.loose.add(strand)
+            if strand.thread and not strand.is_pooled:
+                strand.turns.set_free(strand)
+                strand.turns.end_early_turn(strand)
+        self._real(loop)

@@ -340,6 +340,8 @@ class Strand:
         while not is_ready():
             if clock.elapsed_s() > patience_s:
                 return self.turns.diverge(self, "waited where it had not before")
+            if self.turns.make_way(self):
+                clock, pause_s = WakingClock(), 1e-5
             self.doze(pause_s := min(2 * pause_s, 0.01))
 
     def doze(self, timeout: float = -1) -> None:

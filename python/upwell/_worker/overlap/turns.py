@@ -21,7 +21,7 @@ from upwell._worker.overlap import blocking
 from upwell._worker.overlap.activity import Activity
 from upwell._worker.overlap.origins import Origin, origins, users_frames
 from upwell._worker.overlap.positions import position_of
-from upwell._worker.overlap.script import PREEMPTION, Lane, Script
+from upwell._worker.overlap.script import PREEMPTION, RETURN, Entry, Lane, Script
 from upwell._worker.overlap.spawning import here
 from upwell._worker.overlap.strands import PATIENCE_S, Strand, lock_for_real, unlock_for_real
 from upwell._worker.patience import WakingClock
@@ -96,6 +96,8 @@ class Turns:
         """Those that may show others what they have read without having had a turn."""
         self.private_methods: set[str] = set()
         """Those that begin with long work and then take a lock, which shows that the work itself needs none."""
+        self._early: tuple[Strand, int] | None = None
+        """The last to have been given a turn early, and the number of that."""
         self._activity = Activity()
         self._alarm = _thread.allocate_lock()
         if self.script.has_gaps or len(self.script.parts) > 1:
@@ -337,6 +339,37 @@ class Turns:
             if self.holder is strand and not (self.script.turns or strand.part.turns or strand.is_finished):
                 self.script.record(PREEMPTION, strand.name, strand.point, (None, True))
                 strand.preempted_at.append(None)
+                self._preempt(strand)
+
+    def make_way(self, strand: Strand) -> bool:
+        """For a replay that waits where it had not. A thread's own loop may be doing the same work in another order.
+
+        That one is then given its next turn early. Returns whether there was one.
+        """
+        with self.mutex:
+            others = {it.name for it in self._queue if it in self.loose and it.thread}
+            place = next((n for n, it in enumerate(self.script.turns) if it.strand in others), None) if others else None
+            if place is None or self.holder is not strand:
+                return False
+            early = self.script.turns[place]
+            back = Entry(RETURN, strand.name, strand.point, strand.turn_at, None, self.script.turns[0].place)
+            del self.script.turns[place]
+            self._early = self.strands[early.strand], self._taken + 1
+            self.script.turns.extendleft([back, early])
+            strand.part.turns.appendleft(back)
+        self.release(strand)
+        self.take(strand, RETURN)
+        return True
+
+    def end_early_turn(self, strand: Strand) -> None:
+        """As its loop is about to wait. What is left of that turn may be for work that it has yet to be given."""
+        with self.mutex:
+            due, turns = strand.part.turns, self.script.turns
+            if self.holder is strand and self._early == (strand, self._taken) and due and due[0].point > strand.point:
+                place = next((n for n, it in enumerate(turns) if it.strand == strand.name), len(turns))
+                rest = Entry(RETURN, strand.name, strand.point, strand.turn_at, None, due[0].place)
+                turns.insert(place, rest)
+                due.appendleft(rest)
                 self._preempt(strand)
 
     def _preempt(self, holder: Strand) -> None:
