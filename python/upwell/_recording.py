@@ -38,6 +38,8 @@ class _Pause(threading.local):
 
 
 pause = _Pause()
+step_with_secrets: bytes | None = None
+"""The last that has used `unrecorded` itself."""
 
 
 class _Unrecorded:
@@ -68,6 +70,9 @@ class _UsersUnrecorded(_Unrecorded):
     _is_users = True
 
     def __enter__(self) -> None:
+        global step_with_secrets
+        if branch := Recorder.branch():
+            step_with_secrets = branch.step
         Recorder.note_unrecorded()
         super().__enter__()
 
