@@ -64,7 +64,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 One file for each: how it showed, its cause, its fix and its tests. [What the fixes cost](cost-of-the-fixes.md) is measured apart.
 
 - [A1](bugs/A1-crashes-add-up.md): crashes that were far apart added up, and killed an idle actor or a long call.
-- [A2](bugs/A2-kills-redraw-inputs.md): three kills during one wait threw away a step's inputs, and its calls were applied twice.
+- [A2](bugs/A2-kills-redraw-inputs.md): three kills during one wait threw away a step's inputs, and its calls were applied twice. **Still open, in whole or in part.**
 - [A3](bugs/A3-four-of-five.md): four of five nodes were up with every record, and nothing was done.
 - [A4](bugs/A4-one-kill-counts-twice.md): one kill was counted several times.
 - [A5](bugs/A5-bad-call-fails-neighbours.md): one bad call failed every open call of a threaded or async actor.
@@ -90,7 +90,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C18](bugs/C18-abort-at-exit.md): the driver died of SIGABRT as it exited.
 - [C19](bugs/C19-a-tasks-actors-outlive-their-program.md): actors that a task made outlived their program.
 - [C50](bugs/C50-replay-frees-an-actor.md): a replay freed an actor that its task could still reach.
-- [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work. **Still open, in whole or in part.**
+- [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work.
 - [F2](bugs/F2-imitations.md): the imitations lost writes and removed files.
 - [F3](bugs/F3-own-changes.md): a re-run met its own changes. **Still open, in whole or in part.**
 - [F4](bugs/F4-anothers-answer.md): a replay was given the answer to another request.
@@ -112,10 +112,15 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F30](bugs/F30-unread-response.md): a request by aiohttp was sent again if only its status was read.
 - [F32](bugs/F32-folder-that-was-entered.md): a replay could not enter a folder that had been removed since.
 - [F33](bugs/F33-generated-code.md): a replay ran the last version of a file of code in place of each earlier one.
-- [F34](bugs/F34-joined-process.md): a `multiprocessing.Process` that had ended is run again. **Still open, in whole or in part.**
-- [F35](bugs/F35-response-across-calls.md): a response by httpx that is streamed across calls is asked for again. **Still open, in whole or in part.**
+- [F34](bugs/F34-joined-process.md): a `multiprocessing.Process` that had ended was run again.
+- [F35](bugs/F35-response-across-calls.md): a response by httpx that was streamed across calls was asked for again.
 - [F50](bugs/F50-client-with-two-connections.md): a replay emptied a file that had been stored by FTP.
 - [F51](bugs/F51-polled-socket.md): a task that had used Redis failed in its replay.
+- [F60](bugs/F60-child-of-a-threaded-actor.md): a process that a threaded actor forked ended with status 1.
+- [F75](bugs/F75-entered-folder-came-back.md): a replay brought back the folders that a command had removed.
+- [F76](bugs/F76-array-appended-twice.md): an array was appended to a file twice.
+- [F77](bugs/F77-parquet-data-sets.md): a replay added to a Parquet data set again, and read it as it was by then.
+- [F79](bugs/F79-files-without-open.md): a replay writes again to a file that was made by `io.FileIO` itself. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -131,6 +136,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G13](bugs/G13-shutdown-hook-is-skipped.md): `__ray_shutdown__` was skipped if the last handle went during a recovery.
 - [G14](bugs/G14-gpu-actor-goes-on-from-other-weights.md): an actor with a GPU went on from other weights than it had acknowledged. **Still open, in whole or in part.**
 - [G20](bugs/G20-joblib-counts-an-old-batch.md): after a failed call, a reused `joblib.Parallel` could raise `AttributeError`.
+- [G60](bugs/G60-pool-forgets-between-chunks.md): a `Pool`'s functions began each chunk afresh.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good.
@@ -150,14 +156,15 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K22](bugs/K22-new-pid-taken-for-a-fork.md): numexpr gave wrong sums in a restored actor.
 - [K23](bugs/K23-listener-logs-twice.md): a replay wrote a `QueueListener`'s log again.
 - [K40](bugs/K40-private-node-pickles.md): a private node saved every actor by pickles.
-- [K50](bugs/K50-transport-unlike-asyncios.md): an async actor's transport lost data with no failure. **Still open, in whole or in part.**
-- [K51](bugs/K51-replay-reorders-async-calls.md): an async actor's replay ran its calls out of order. **Still open, in whole or in part.**
+- [K50](bugs/K50-transport-unlike-asyncios.md): an async actor's transport lost data with no failure.
+- [K51](bugs/K51-replay-reorders-async-calls.md): an async actor's replay ran its calls out of order.
 - [K54](bugs/K54-restore-undoes-anothers-writes.md): a restore undid what another process had written. **Still open, in whole or in part.**
+- [K90](bugs/K90-restored-task-miscounts-its-reads.md): a task that was restored from a savepoint aborted.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
 - [L4](bugs/L4-kept-child-hid-an-error.md): a child that ran inside its parent blocked a `get` that should have raised.
-- [L5](bugs/L5-skipped-checkpoint.md): a checkpoint was skipped on a short disk, and one death then killed the actor. **Still open, in whole or in part.**
+- [L5](bugs/L5-skipped-checkpoint.md): a checkpoint was skipped on a short disk, and one death then killed the actor.
 - [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good. **Still open, in whole or in part.**
 - [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore. **Still open, in whole or in part.**
 - [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good.
@@ -169,15 +176,15 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O6](bugs/O6-dropped-output.md): `submit --wait` dropped output, and exited with 0.
 - [O7](bugs/O7-stop-job.md): `upwell stop JOB` left the job's work running.
 - [O8](bugs/O8-drill-exact.md): the drill said "exact" of what it never compared.
-- [O9](bugs/O9-submitted-tune.md): a submitted Tune run ended when one node died. **Still open, in whole or in part.**
+- [O9](bugs/O9-submitted-tune.md): a submitted Tune run ended when one node died.
 - [O10](bugs/O10-drain-while-needed.md): a draining node exited just when it was needed.
-- [O11](bugs/O11-script-os-exit.md): a submitted script that ended with `os._exit(0)` was run four times, and failed. **Still open, in whole or in part.**
+- [O11](bugs/O11-script-os-exit.md): a submitted script that ended with `os._exit(0)` was run four times, and failed.
 - [O12](bugs/O12-slurm-restart.md): under Slurm a node that died was never started again.
 - [O13](bugs/O13-down-on-backup.md): `upwell down` on a backup ended the original.
 - [O14](bugs/O14-sized-init.md): `init(num_cpus=2)` passed over the running cluster without a word.
 - [O15](bugs/O15-stop-ends-service.md): `upwell stop JOB` ended the actors of a detached actor.
-- [O16](bugs/O16-output-of-a-crash.md): a submitted script that crashed lost its last output. **Still open, in whole or in part.**
-- [O17](bugs/O17-script-ends-by-signal.md): a submitted script that sent itself SIGTERM was run again.
+- [O16](bugs/O16-output-of-a-crash.md): a submitted script that crashed lost its last output.
+- [O17](bugs/O17-script-ends-by-signal.md): a submitted script that sent itself SIGTERM was run again. **Still open, in whole or in part.**
 - [O18](bugs/O18-probe-keeps-the-port.md): the probe of a free port could keep it.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
@@ -197,8 +204,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R24](bugs/R24-slow-search-for-a-preemption.md): a loop of plain Python took 200 times as long in a replay.
 - [R40](bugs/R40-other-pythons.md): what was right on Python 3.11 was wrong on others.
 - [R50](bugs/R50-call-site-differs-between-workers.md): a re-run applied its calls twice if only one of its workers had ever mapped a file.
+- [R65](bugs/R65-calls-hand-work-to-a-threads-loop.md): an actor whose calls handed work to a thread's event loop died in its replay. **Still open, in whole or in part.**
+- [R80](bugs/R80-waits-that-timed-out.md): a replay found finished the work that it had found unfinished.
+- [R81](bugs/R81-import-shifted-the-clock.md): an import in a replay took the times and random numbers of its step.
+- [R82](bugs/R82-order-of-locks.md): a task's threads filled a list in another order in its replay.
+- [R83](bugs/R83-sleeps-that-are-not-recorded.md): an actor with threads died in its replay if it had polled inside `unrecorded`. **Still open, in whole or in part.**
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
-- [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard. **Still open, in whole or in part.**
+- [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**
 - [S4](bugs/S4-anothers-folder.md): a node took over the folder of another user, or of another cluster.
 - [S5](bugs/S5-long-records.md): a task with 10,000 results of 30 kB stopped its shard for good.
@@ -217,17 +229,18 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S22](bugs/S22-watermarks-in-a-disk-image.md): watermarks came back with an old image, and vouched for it.
 - [S23](bugs/S23-lone-node-waits-for-strangers.md): a cluster of one waited for ever for the nodes of another.
 - [S24](bugs/S24-moved-folders-come-back.md): the old folders of most voters, on machines that stayed up, go on without the rest. **Still open, in whole or in part.**
-- [S25](bugs/S25-inputs-fill-the-disk.md): recorded inputs filled the disks, and every node stopped. **Still open, in whole or in part.**
+- [S25](bugs/S25-inputs-fill-the-disk.md): recorded inputs filled the disks, and every node stopped.
+- [S60](bugs/S60-two-voters-to-forget.md): with two voters gone, the commands that `upwell status` gave did not bring the cluster back.
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.
 - [U3](bugs/U3-monotonic-clocks-disagree.md): after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs. **Still open, in whole or in part.**
 - [U4](bugs/U4-read-reply-lost.md): a reply that had been read became `ObjectLostError`.
 - [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead.
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
-- [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out. **Still open, in whole or in part.**
+- [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out.
 - [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image.
 - [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.
-- [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done.
+- [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done. **Still open, in whole or in part.**
 - [X1](bugs/X1-working-directory.md): files in the working directory were run as code.
 - [X2](bugs/X2-strangers-key.md): `upwell node` took a stranger's key, folder and links.
 - [X3](bugs/X3-temporary-names.md): paths with known names in the temporary folder were trusted.
