@@ -24,4 +24,5 @@ A task that makes no calls is saved as soon as the file is closed (`native_code_
 and a death while one was being written still repeated a row: 4 runs of 10, against all 10 before, with about ten rows each. So these take half of a task's time at most, and a short task has none for its first write.
 
 **Still open.** What was written since the last savepoint is written again (`native_code_appends_twice_without_a_call.py`), and so is all of it if the task has threads, or keeps the file open.
+So it is while the task has [a scratch file](F95-savepoint-loses-scratch-files.md).
 No savepoint can close that gap. The file would have to be put back as it was, as an actor's locked one is, and that has not been tried for tasks. And other native readers see the present file.

@@ -395,10 +395,6 @@ class Noise:
         """The main thread calls it between two bytecodes, when native code has updated a file and closed one."""
 
     @staticmethod
-    def forget() -> None:
-        """A task has ended."""
-
-    @staticmethod
     def set_ignored(is_ignored: bool) -> bool:
         """For this thread's native draws. Returns whether they were ignored before."""
 
@@ -409,8 +405,16 @@ class Noise:
         """Whether there has been any since last time."""
 
     @staticmethod
-    def take_written() -> list[str]:
-        """The last files that native code has opened for writing, since last time."""
+    def take_at_reply() -> bool:
+        """As `take`, and the files that the step has written are forgotten."""
+
+    @staticmethod
+    def written() -> list[tuple[str, bool]]:
+        """The last files that the step's native code has opened to write, and whether a replay would begin each afresh."""
+
+    @staticmethod
+    def note_image() -> None:
+        """A replay will begin here, and so will not begin afresh the files that have been."""
 
     @staticmethod
     def look_at_results(results: Sequence[Outgoing | Failure]) -> tuple[bytes, bytes] | None:

@@ -44,7 +44,7 @@ if TYPE_CHECKING:
     from upwell._worker.performance import Outcome
 
 
-_is_worth_a_look, _take_noise = Recorder.is_worth_a_look, Noise.take
+_is_worth_a_look, _take_noise = Recorder.is_worth_a_look, Noise.take_at_reply
 
 
 class Worker:
@@ -255,7 +255,7 @@ class Worker:
                 checkpoint = actor.save_for_reply()
         else:
             randomness.end_task()
-            Noise.forget()
+            _take_noise()
             queues.end_task()
             if self.snapshots.is_in_use:
                 self.snapshots.end_task(run)

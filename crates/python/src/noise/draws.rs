@@ -116,10 +116,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller
 /// A replay may write a file that is begun afresh, since that ends the same. It may not add to one, or update it.
 fn handle_open(path: usize, flags: c_int) -> u8 {
     let Some(path) = text_at(path) else { return 0 };
-    let is_update = flags & libc::O_ACCMODE != libc::O_RDONLY && writes::note(path) && flags & libc::O_TRUNC == 0;
-    if is_update {
-        writes::note_update();
-    }
+    let is_update = flags & libc::O_ACCMODE != libc::O_RDONLY && writes::note(path, flags & libc::O_TRUNC != 0);
     if is_update || [c"/dev/urandom", c"/dev/random"].contains(&path) { MADE_NOISE } else { 0 }
 }
 
@@ -152,21 +149,29 @@ pub fn take() -> bool {
 }
 
 impl Caller {
-    /// None for the engine.
+    /// None for the engine, and for Expat. That draws a salt for each parser's hashes, since Python's own is fixed.
     fn library(&self) -> Option<usize> {
         *self.library.get_or_init(|| {
-            let own = library_at(take as *const c_void);
-            Some(library_at(self.address.load(Relaxed) as *const c_void)).filter(|it| *it != own)
+            let library = look_up(self.address.load(Relaxed) as *const c_void);
+            // SAFETY: the name of a library that is loaded ends with a NUL.
+            let path = (!library.dli_fname.is_null()).then(|| unsafe { CStr::from_ptr(library.dli_fname) });
+            let name = path.and_then(|it| it.to_bytes().rsplit(|byte| *byte == b'/').next()).unwrap_or_default();
+            let is_expat = name.starts_with(b"pyexpat.") || name.starts_with(b"libexpat");
+            Some(library.dli_fbase.addr()).filter(|it| !is_expat && *it != library_at(take as *const c_void))
         })
     }
 }
 
 /// Where it begins, or 0 for code that is in none.
 pub fn library_at(address: *const c_void) -> usize {
+    look_up(address).dli_fbase.addr()
+}
+
+fn look_up(address: *const c_void) -> libc::Dl_info {
     // SAFETY: all zeros is a valid answer, and only that is written to.
     unsafe {
         let mut found: libc::Dl_info = std::mem::zeroed();
         libc::dladdr(address, &mut found);
-        found.dli_fbase.addr()
+        found
     }
 }

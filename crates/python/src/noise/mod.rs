@@ -56,7 +56,7 @@ pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
 }
 
 fn is_noted() -> bool {
-    if draws::take() {
+    if draws::take() | writes::take_update() {
         IS_NOTED.store(true, Relaxed);
     }
     IS_NOTED.load(Relaxed)
@@ -83,12 +83,6 @@ impl Noise {
     }
 
     #[staticmethod]
-    fn forget() {
-        Self::take();
-        writes::forget();
-    }
-
-    #[staticmethod]
     fn set_ignored(is_ignored: bool) -> bool {
         draws::set_ignored(is_ignored)
     }
@@ -104,8 +98,20 @@ impl Noise {
     }
 
     #[staticmethod]
-    fn take_written() -> Vec<OsString> {
-        writes::take()
+    fn take_at_reply() -> bool {
+        let is_noisy = Self::take();
+        writes::forget();
+        is_noisy
+    }
+
+    #[staticmethod]
+    fn written() -> Vec<(OsString, bool)> {
+        writes::list()
+    }
+
+    #[staticmethod]
+    fn note_image() {
+        writes::cut();
     }
 
     #[staticmethod]

@@ -54,6 +54,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         for digest, archive in header.packages:
             unpack_again(Package(digest, adopt(archive)), header.job, session, header.shelves)
     lost = [path for path, disk in header.made.items() if order.has_fallback and disks.is_lost(path, disk)]
+    lost += [path for path in header.needed if order.has_fallback and not disks.exists(path)]
     while True:
         if not (lacks := lost or _native.image_lacks(header.requirements)):
             base: Any = session.get([adopt(header.base)], None)[0]

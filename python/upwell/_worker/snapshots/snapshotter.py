@@ -24,7 +24,7 @@ from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import disks, large_files, locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
-from upwell._worker.snapshots import memory, moments, restoring, signals
+from upwell._worker.snapshots import memory, moments, restoring, scratch, signals
 from upwell._worker.snapshots.limits import Limits
 from upwell._worker.snapshots.locked_files import LockedFiles
 from upwell._worker.snapshots.machines import Needs
@@ -196,16 +196,19 @@ class Snapshotter:
             return
         if self.obstacle() or Recorder.is_replaying():
             return
-        Noise.take()
-        for path in Noise.take_written() if _is_task_or_script() else ():
-            made.note(path)  # Or else a savepoint would miss a scratch file that a replay would have made again.
         self._is_for_noise, began_s = True, time.monotonic()
         try:
-            if not self._take_at_once(run):
+            if scratch.is_in_use(run) or not self._take_clear_of_noise(run):
                 Noise.note()
                 self._noise_waits_until_s = began_s + (time.monotonic() - began_s) / _FAILING_SHARE
         finally:
             self._is_for_noise = False
+
+    def _take_clear_of_noise(self, run: Run) -> bool:
+        Noise.take()
+        for path, _ in Noise.written() if _is_task_or_script() else ():
+            made.note(path)  # Or else a savepoint would miss a scratch file that a replay would have made again.
+        return self._take_at_once(run)
 
     def _consider_update(self) -> None:
         """A task may go on for long with no output. These savepoints take half of its time at most."""
@@ -299,6 +302,7 @@ class Snapshotter:
                 raise Declined("no snapshot holds threads that take turns in the middle of a call")
             actor.start_afresh()
         clocks = Recorder.save_timeline(), (time.process_time_ns(), time.thread_time_ns())
+        Noise.note_image()
         timers, pid = signals.save_timers(), os.getpid()
         left = [descriptor for hook in process.snapshot_hooks for descriptor in hook.before_snapshot()]
         outcome = None
@@ -325,7 +329,9 @@ class Snapshotter:
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=bool(actor and actor.is_replying))
             resources = process.actor.resources if process.actor else run.resources if run else {}
             needs = Needs(resources, made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place())
-            work = self._writing, *outcome, _header(subject), needs, made.unsynced(), run
+            is_early = self._is_for_noise and self._step and time.monotonic() - self._step[1] < _FIRST_IN_A_STEP_S
+            header = _header(subject, scratch.candidates(run) if run and is_early else [])
+            work = self._writing, *outcome, header, needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
         self._pace.restart()
         self._made = self.capturer.made
@@ -430,13 +436,13 @@ def _subject(run: Run | None) -> str:
     return f"The actor {name}" if run is None or run.kind == "constructor" else f"The method {name}.{thread.label}"
 
 
-def _header(subject: str) -> Header:
+def _header(subject: str, needed: list[str]) -> Header:
     program = attached().program
     packages = filter(None, [program.environment.working_dir, *program.environment.modules])
     archives = [(package.digest, package.archive._id) for package in packages]
     shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.packages")) else []
     own = {path: disks.disk_of(path) for path in made.by_this_job()} if _is_task_or_script() else {}
-    return Header(subject, program.job, archives, shelves, _outputs(), own)
+    return Header(subject, program.job, archives, shelves, _outputs(), own, needed)
 
 
 def _is_task_or_script() -> bool:

@@ -37,6 +37,8 @@ class Header(NamedTuple):
     """The paths that a restore makes if they are gone: the working directory, and the files that it only writes."""
     made: dict[str, tuple[int, ...]]
     """What a task has made, each with its disk. If that is lost, a replay from further back would make them again."""
+    needed: list[str]
+    """What may be a young step's scratch files. If one has been removed since, such a replay would make that again too."""
     requirements: bytes = b""
     base: bytes = b""
 
