@@ -414,7 +414,11 @@ class Noise:
 
     @staticmethod
     def note_image() -> None:
-        """A replay will begin here, and so will not begin afresh the files that have been."""
+        """A replay will begin here, and so will not begin afresh the files that have been. It has the same addresses."""
+
+    @staticmethod
+    def forget_images() -> None:
+        """A replay may begin without them."""
 
     @staticmethod
     def look_at_results(results: Sequence[Outgoing | Failure]) -> tuple[bytes, bytes] | None:

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._as_ray import has_own_recovery
 from upwell._extras import is_async
 from upwell._interface import ActorSettings, decode, description_of, method_of
-from upwell._native import Restore, Run
+from upwell._native import Noise, Restore, Run
 from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._serialization import forwarded
@@ -301,6 +301,7 @@ class HostedActor:
                 self.inputs.is_saveable, self.watch = False, None
             return None
         self.start_afresh()
+        Noise.forget_images()
         self.inputs.note_checkpoint(checkpoint)
         self.inputs.is_saveable = True
         self._watch_replies()

@@ -30,6 +30,25 @@ impl Address {
         // SAFETY: the kernel only looks the page up, and writes one byte.
         unsafe { libc::mincore(page, 1, &mut 0) == 0 }
     }
+
+    /// The number, if it will most likely mean the same when it is next shown: this thread, or a live object in a `repr`.
+    ///
+    /// An `id` will not do. It may be the key to an object, and another may have its address by then.
+    pub fn if_lasting(&self) -> Option<u64> {
+        // SAFETY: it cannot fail.
+        let is_thread = self.number == unsafe { libc::pthread_self() } as u64;
+        (is_thread || (self.place.len() == HEX_DIGITS && self.has_references())).then_some(self.number)
+    }
+
+    /// An object begins with their count, and a free block with zero or a pointer.
+    fn has_references(&self) -> bool {
+        let mut count = 0_u64;
+        let word = |iov_base| libc::iovec { iov_base, iov_len: size_of::<u64>() };
+        let (to, from) = (word((&raw mut count).cast()), word(std::ptr::without_provenance_mut(self.number as usize)));
+        // SAFETY: the kernel writes only to the variable, and not even to that if it cannot read the word.
+        unsafe { libc::process_vm_readv(libc::getpid(), &to, 1, &from, 1, 0) };
+        (1..=u32::MAX.into()).contains(&count)
+    }
 }
 
 pub fn find(pickle: &[u8]) -> impl Iterator<Item = Address> {

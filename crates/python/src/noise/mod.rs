@@ -6,20 +6,28 @@ mod draws;
 mod rebinding;
 mod writes;
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use upwell_client::Outgoing;
 use upwell_protocol::Digest;
 
+use self::addresses::Address;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 pub use self::rebinding::past_stub;
 use crate::payload::Source;
 
+const MAX_SHOWN: usize = 4096;
+
 /// There has been some since the process was last saved for it.
 static IS_NOTED: AtomicBool = AtomicBool::new(false);
+/// The lasting addresses that have been given away, each with whether an image has been taken since.
+/// If so a replay has the same one, and it is noise no more. The lock is only held with the interpreter's.
+static SHOWN: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
 static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
 
 /// For a value that a worker's step is about to give away.
@@ -33,8 +41,15 @@ pub fn look_at(payload: &Bound<PyAny>) {
 fn note_addresses(payload: &Outgoing) -> bool {
     let mut found = payload.stream.iter().flat_map(|piece| addresses::find(piece)).peekable();
     let has_any = found.peek().is_some();
-    if found.any(|address| address.is_mapped()) {
-        IS_NOTED.store(true, Relaxed);
+    for address in found.filter(Address::is_mapped) {
+        let mut shown = SHOWN.lock();
+        let lasting = address.if_lasting().filter(|it| shown.len() < MAX_SHOWN || shown.contains_key(it));
+        if !lasting.is_some_and(|it| *shown.entry(it).or_default()) {
+            IS_NOTED.store(true, Relaxed);
+            if lasting.is_none() {
+                break;
+            }
+        }
     }
     has_any
 }
@@ -112,6 +127,12 @@ impl Noise {
     #[staticmethod]
     fn note_image() {
         writes::cut();
+        SHOWN.lock().values_mut().for_each(|is_saved| *is_saved = true);
+    }
+
+    #[staticmethod]
+    fn forget_images() {
+        SHOWN.lock().clear();
     }
 
     #[staticmethod]

@@ -107,6 +107,7 @@ class Snapshotter:
             self._writing, self._pace, self._step = Writing(self._session, self.capturer), Pace(), None
             self.is_in_use = self._has_no_pickle = False
             self._noise_waits_until_s = 0.0
+            Noise.forget_images()
         self._pace.restart()
 
     def is_time_to_try_pickle(self) -> bool:
@@ -397,6 +398,7 @@ class Snapshotter:
 
     def _decline(self, subject: str, run: Run | None, reason: Exception) -> None:
         self._pace.note_failure()
+        Noise.forget_images()
         actor = process.actor
         is_mishap = getattr(reason, "is_passing", not isinstance(reason, Declined))
         if actor and not actor.uses_pickles() and (run is None or run is actor.marked_run or actor.is_replying):
