@@ -17,7 +17,7 @@ import threading
 import time
 from typing import TYPE_CHECKING, Any
 
-from upwell import _native
+from upwell import _native, _recording
 from upwell._native import Capturer, Noise, Performer, Recorder, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
@@ -196,6 +196,8 @@ class Snapshotter:
         if actor and not (hasattr(actor, "settings") and actor.has_images_with_replies()):
             return
         if self.obstacle() or Recorder.is_replaying():
+            return
+        if _is_task_or_script() and _recording.step_with_secrets == run.id:  # They would reach the disks with it.
             return
         self._is_for_noise, began_s = True, time.monotonic()
         try:
