@@ -410,11 +410,11 @@ class Noise:
 
     @staticmethod
     def written() -> list[tuple[str, bool]]:
-        """The last files that the step's native code has opened to write, and whether a replay would begin each afresh."""
+        """The last files that the step's native code has written, and whether a replay would begin each afresh."""
 
     @staticmethod
     def note_image() -> None:
-        """A replay will begin here, and so will not begin afresh the files that have been. It has the same addresses."""
+        """A replay will begin here: with the same addresses, and past where any file was begun afresh."""
 
     @staticmethod
     def forget_images() -> None:

@@ -38,7 +38,7 @@ class Header(NamedTuple):
     made: dict[str, tuple[int, ...]]
     """What a task has made, each with its disk. If that is lost, a replay from further back would make them again."""
     needed: list[str]
-    """What may be a young step's scratch files. If one has been removed since, such a replay would make that again too."""
+    """What may be a young step's scratch files. If one has gone since, such a replay would make that again too."""
     requirements: bytes = b""
     base: bytes = b""
 
