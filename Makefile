@@ -34,7 +34,7 @@ test-rust: .venv/build-tools
 
 # Most tests mostly wait, so their files run side by side. Those that fill the machine have it to themselves.
 HEAVY_TESTS := $(patsubst %,tests/test_%.py,climb crowd dashboard documents endurance examples fleet machines simulated training)
-TEST_PROCESSES ?= 4
+TEST_PROCESSES ?= $(shell [ $$(nproc) -ge 24 ] && echo 6 || echo 4)
 test-python: build .venv/dev-tools system-tools
 	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) --dist loadfile \
 		$(addprefix --ignore=,$(HEAVY_TESTS) tests/test_bugs.py)

@@ -57,7 +57,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [what a panic costs](panics.md) · [pinning the formats](formats.md)
 
 **How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) ·
-[fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)
+[failures that came and went](failures-that-came-and-went.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)
 
 ## Bugs
 
@@ -121,6 +121,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F76](bugs/F76-array-appended-twice.md): an array was appended to a file twice.
 - [F77](bugs/F77-parquet-data-sets.md): a replay added to a Parquet data set again, and read it as it was by then.
 - [F79](bugs/F79-files-without-open.md): a replay writes again to a file that was made by `io.FileIO` itself. **Still open, in whole or in part.**
+- [F95](bugs/F95-savepoint-loses-scratch-files.md): a savepoint for noise cut a step off from its scratch files.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -209,6 +210,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R81](bugs/R81-import-shifted-the-clock.md): an import in a replay took the times and random numbers of its step.
 - [R82](bugs/R82-order-of-locks.md): a task's threads filled a list in another order in its replay.
 - [R83](bugs/R83-sleeps-that-are-not-recorded.md): an actor with threads died in its replay if it had polled inside `unrecorded`. **Still open, in whole or in part.**
+- [R96](bugs/R96-harmless-calls-each-saved.md): harmless calls each waited for an image.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**
@@ -250,3 +252,4 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [X7](bugs/X7-dashboard-token.md): the dashboard's token was on a command line.
 - [X8](bugs/X8-saved-recording.md): `upwell replay --save` wrote secrets for all to read.
 - [X9](bugs/X9-replay-in-shared-folder.md): `upwell replay` ran another user's files.
+- [X97](bugs/X97-secret-in-a-savepoint.md): a short task's secret reached the disks in a savepoint.
