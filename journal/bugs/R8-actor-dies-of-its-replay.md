@@ -38,6 +38,8 @@ Keys of `cryptography` and PyNaCl, and the IDs of `uuid_utils`, came back throug
 
 - A clock that C code reads for itself, or that is read under `unrecorded` (`actor_replying_with_native_clock_dies.py`). `checkpoint="every_call"` avoids it.
   A stub on `clock_gettime` was tried. Every step of MuJoCo, and every call of JAX and Arrow, was then noise, at 60 ms each: they time themselves, and nothing shows that they keep the time to themselves.
-  To take a clock under `unrecorded` for noise has not been tried. Each call that timed itself there would pay the same, and the tests rely on it to make a replay differ.
+  To take a clock under `unrecorded` for noise was tried too, and such an actor came back exact. But every call that timed itself there, as the documents advise, took 63 ms and not 1,
+  and put the actor's memory on the disks. It was not kept.
+- An actor that gave out `id`s as keys, and could not be saved with them, goes on with a warning. Its replay has filed the objects under other keys, so an old one finds nothing, or another object.
 - An actor with threads or coroutines has no image with a reply. It gets a pickle, if it can have one and no other call is open. Otherwise it still dies of entropy, or of an address in a call of its own.
 - A pool in an actor that has pickles, or that an earlier task has filled. A draw in a library's own thread, while it is imported, by the system call itself, or anywhere but on x86-64 with glibc. A number that is worked out from an address.
