@@ -32,6 +32,10 @@ actors and a driver writing in turn, and kills, none of the three lost a row.
 
 Each such image reads up to 64 MB more. A call of twenty commits to a small LMDB took 0.2 s on a busy machine. A process that reads the file during the recovery may miss the unanswered call's rows until they are written again.
 
+A node that was lost in the very first call still had its row written twice. The constructor's image was on that node alone, since no output had taken it to others, and so the constructor was run again on what the call had written.
+An image with a reply that holds such files is now saved before the next call begins (`first_call_writes_a_shared_file_twice.py`). That is one more save for each, which was not measured.
+That test also showed a shared file put back beside a journal that the unanswered call had begun. The journal is now set aside too.
+
 ## Still open
 
 An unanswered call's writes are still made twice in these cases.
@@ -39,7 +43,7 @@ An unanswered call's writes are still made twice in these cases.
 - Another process has used the file since the image. No restore can part the two's writes, so that stays.
 - Another process keeps a lock on it for over a minute, as one on a frozen node may. There is a warning.
 - The file has over 64 MB: `unanswered_call_writes_a_large_file_twice.py`. If it is kept locked, there is a warning. The detours could save what each write overwrites, which was not tried.
-- The constructor had not ended, or is run again because its node was cut off in the very first call, as happened in most trials of that with LMDB.
+- The constructor had not ended.
 - The file is closed by each call and this was one of the first two that wrote to it.
 
 An actor with threads can still die in its replay if it has a large or shared file, opens one in a method and dies within seconds, or opens and closes it in each call. To put a shared file back would undo answered calls

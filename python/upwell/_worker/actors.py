@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._as_ray import has_own_recovery
 from upwell._extras import is_async
 from upwell._interface import ActorSettings, decode, description_of, method_of
-from upwell._native import Noise, Restore, Run
+from upwell._native import Noise, Recorder, Restore, Run
 from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._serialization import forwarded
@@ -275,6 +275,8 @@ class HostedActor:
             self.is_replying = True
             try:
                 if self._stage.snapshots.with_reply(run):
+                    if self._stage.snapshots.locked_files.files:
+                        Recorder.save()  # The next call may write to them before any output has taken the image along.
                     return None
             finally:
                 self.is_replying = False

@@ -32,7 +32,8 @@ class _Copy(NamedTuple):
     contents: mmap.mmap
     tenure: int
     is_mapped: bool
-    is_closed: bool
+    journals: set[str]
+    """Those that it had. An unanswered call may have begun another."""
     locks: list[bytes]
     """The kinds by which its library keeps others out."""
 
@@ -94,7 +95,7 @@ class SharedFiles:
             return None
         os.fdatasync(descriptor)
         tenure, status = claim_file(path), os.fstat(descriptor)
-        return _Copy(path, status, locked_files.contents_of(descriptor, status.st_size), tenure, False, True, [kind])
+        return _Copy(path, status, locked_files.contents_of(descriptor, status.st_size), tenure, False, set(), [kind])
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         groups, self._groups = self._groups, []
@@ -123,7 +124,7 @@ class SharedFiles:
                 for copy, descriptor in opened:
                     claim_file(copy.path, tenure=copy.tenure)
                     locked_files.put_back(copy.path, descriptor, copy.contents[: copy.status.st_size])
-                    locked_files.remove(_journals_of(copy.path) if copy.is_closed else set())
+                    locked_files.remove(_journals_of(copy.path) - copy.journals)
                     claim_file(copy.path, is_mapped=copy.is_mapped, tenure=copy.tenure)
 
 
@@ -152,7 +153,7 @@ def _copy_open(group: list[File]) -> list[_Copy]:
         tenure = claim_file(path, is_mapped=(is_mapped := locked_files.hide_map(file)))
         file = file._replace(status=os.fstat(file.descriptor))
         contents, kinds = locked_files.read(file), sorted(set(locks[path]))
-        copies.append(_Copy(path, file.status, contents, tenure, is_mapped, False, kinds))
+        copies.append(_Copy(path, file.status, contents, tenure, is_mapped, _journals_of(path), kinds))
     return copies
 
 
