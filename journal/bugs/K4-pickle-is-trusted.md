@@ -41,8 +41,7 @@ a descriptor that is no longer its own.
 ## Fewer pickles
 
 An actor with a writable map of over 8 MB, and no pickle, had no checkpoint at all, and died when its replay read its own later writes. It now has an image with each reply, which holds the map
-(`actor_with_a_map_has_no_checkpoint.py`). That costs a tenth of a second or more for each call, so one that can be pickled still is. Such an actor waits for the map's file if it dies in the call that renames it,
-or after removing it while it is mapped.
+(`actor_with_a_map_has_no_checkpoint.py`). That costs a tenth of a second or more for each call, so one that can be pickled still is. See also [K75](K75-large-map-loses-its-path.md).
 
 Images for actors with small maps were built too, and undone. They need none with a reply, but an image needs the file at its path, so an actor that had come back by a replay now waited for ever.
 

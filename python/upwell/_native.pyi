@@ -929,6 +929,7 @@ def capture_image(
     leave_fds: Sequence[int] = (),
     locked_fds: Sequence[int] = (),
     updated_files: Sequence[str] = (),
+    copied_files: Sequence[str] = (),
     leave_threads: Sequence[str] = (),
     leave_mappings: Sequence[str] = (),
     copy_ranges: Sequence[tuple[int, int]] = (),
@@ -958,7 +959,7 @@ def has_only_changes_of(path: str, tenure: int) -> bool:
 
 def birth_ns(fd: int) -> int | None: ...
 def image_index(image: Buffer) -> Written: ...
-def image_lacks(requirements: bytes) -> list[str]:
+def image_lacks(requirements: bytes, substitutes: Sequence[tuple[str, str]] = ()) -> list[str]:
     """Names each thing that this machine would need in order to restore the image, and has not."""
 
 def keep_spare_libraries(requirements: bytes) -> None:
@@ -967,5 +968,10 @@ def keep_spare_libraries(requirements: bytes) -> None:
 def try_image(images: Sequence[Buffer]) -> float:
     """Restores the first image in a fork, which ends before its own code would run. Gives the CPU seconds taken."""
 
-def restore_image(images: Sequence[Buffer], note: bytes = b"", pass_fds: Sequence[int] = ()) -> NoReturn:
+def restore_image(
+    images: Sequence[Buffer],
+    note: bytes = b"",
+    pass_fds: Sequence[int] = (),
+    substitutes: Sequence[tuple[str, str]] = (),
+) -> NoReturn:
     """Turns this process, which must have one thread, into that of the first image. The rest are its `needs`."""

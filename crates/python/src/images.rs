@@ -42,7 +42,8 @@ impl Buffers {
 #[pyfunction]
 #[pyo3(signature = (
     out_fd, *, earlier = vec![], inherit_fds = vec![0, 1, 2], leave_fds = vec![], locked_fds = vec![],
-    updated_files = vec![], leave_threads = vec![], leave_mappings = vec![], copy_ranges = vec![],
+    updated_files = vec![], copied_files = vec![], leave_threads = vec![], leave_mappings = vec![],
+    copy_ranges = vec![],
 ))]
 #[expect(clippy::too_many_arguments, reason = "they are keywords")]
 pub fn capture_image<'py>(
@@ -53,6 +54,7 @@ pub fn capture_image<'py>(
     leave_fds: Vec<RawFd>,
     locked_fds: Vec<RawFd>,
     updated_files: Vec<PathBuf>,
+    copied_files: Vec<PathBuf>,
     leave_threads: Vec<String>,
     leave_mappings: Vec<String>,
     copy_ranges: Vec<(usize, usize)>,
@@ -64,6 +66,7 @@ pub fn capture_image<'py>(
         leave_descriptors: leave_fds,
         locked_descriptors: locked_fds,
         updated_files,
+        copied_files,
         leave_threads,
         leave_mappings,
         copy_ranges: copy_ranges.into_iter().map(|(start, bytes)| start..start + bytes).collect(),
@@ -201,8 +204,9 @@ fn folder_of_spares() -> Option<PathBuf> {
 }
 
 #[pyfunction]
-pub fn image_lacks(py: Python, requirements: &[u8]) -> PyResult<Vec<String>> {
-    let needed = Requirements::decode(requirements).map_err(refused)?;
+#[pyo3(signature = (requirements, substitutes = vec![]))]
+pub fn image_lacks(py: Python, requirements: &[u8], substitutes: Vec<(PathBuf, PathBuf)>) -> PyResult<Vec<String>> {
+    let needed = Requirements::decode(requirements).map_err(refused)?.with_substitutes(&substitutes);
     Ok(py.detach(|| needed.lacking(folder_of_spares().as_deref().map(Spares))))
 }
 
@@ -224,12 +228,19 @@ pub fn try_image(py: Python, images: Vec<Bound<PyAny>>) -> PyResult<f64> {
 }
 
 #[pyfunction]
-#[pyo3(signature = (images, note = &[][..], pass_fds = vec![]))]
-pub fn restore_image(images: Vec<Bound<PyAny>>, note: &[u8], pass_fds: Vec<u16>) -> PyResult<()> {
+#[pyo3(signature = (images, note = &[][..], pass_fds = vec![], substitutes = vec![]))]
+pub fn restore_image(
+    images: Vec<Bound<PyAny>>,
+    note: &[u8],
+    pass_fds: Vec<u16>,
+    substitutes: Vec<(PathBuf, PathBuf)>,
+) -> PyResult<()> {
     let pass: Vec<RawFd> = pass_fds.into_iter().map(RawFd::from).collect();
     let (buffers, folder) = (Buffers::of(&images)?, folder_of_spares());
     // SAFETY: as for `try_image`.
-    let Err(why) = unsafe { upwell_snapshot::restore(&buffers.slices(), folder.as_deref().map(Spares), note, &pass) };
+    let Err(why) = unsafe {
+        upwell_snapshot::restore(&buffers.slices(), folder.as_deref().map(Spares), &substitutes, note, &pass)
+    };
     Err(refused(why))
 }
 

@@ -67,6 +67,7 @@ fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined
             decline("belongs to a device")
         }
         (true, false) if options.updated_files.iter().any(|path| path == mapping.path()) => Ok(Treatment::Updated),
+        (true, _) if options.copied_files.iter().any(|path| path == mapping.path()) => Ok(Treatment::Copied),
         (false, false) => Ok(Treatment::File),
         (false, true) => Ok(Treatment::Copied),
         (true, false) if !mapping.protection.contains(ProtFlags::WRITE) => Ok(Treatment::File),

@@ -47,6 +47,8 @@ pub struct Options<'a> {
     pub locked_descriptors: Vec<RawFd>,
     /// A shared mapping of one of these comes back as one of whatever then has its path.
     pub updated_files: Vec<PathBuf>,
+    /// One of these comes back as private memory. It must not change until the image has been written.
+    pub copied_files: Vec<PathBuf>,
     /// Threads whose names begin so are not restored.
     pub leave_threads: Vec<String>,
     /// Mappings whose paths contain any of these come back as reserved addresses that cannot be read.

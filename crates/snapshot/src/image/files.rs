@@ -102,6 +102,11 @@ impl NeededFile {
         matches!(self.purpose, Purpose::Read | Purpose::Written) && self.bytes <= max_bytes
     }
 
+    /// The caller answers for what the other file holds.
+    pub(super) fn substitute(&mut self, path: &Path) {
+        (self.path, self.purpose) = (path.into(), Purpose::Updated);
+    }
+
     pub fn is_output(&self) -> bool {
         self.purpose == Purpose::Written && self.inode.is_some()
     }

@@ -38,6 +38,14 @@ impl Requirements {
         postcard::from_bytes(bytes).map_err(|_| Refused::Damaged("its requirements cannot be read".into()))
     }
 
+    /// Each is the path of a file that the image does not carry, and that of another to be used in its place unchecked.
+    pub fn with_substitutes(mut self, substitutes: &[(PathBuf, PathBuf)]) -> Self {
+        for (path, other) in substitutes {
+            self.files.iter_mut().filter(|it| it.path == *path && !it.is_carried()).for_each(|it| it.substitute(other));
+        }
+        self
+    }
+
     /// Names each thing that this machine lacks. It may read files, and so take a while.
     pub fn lacking(&self, spares: Option<Spares>) -> Vec<String> {
         self.open_files(spares).err().unwrap_or_default()

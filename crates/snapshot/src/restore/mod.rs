@@ -10,7 +10,7 @@ use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
@@ -33,11 +33,12 @@ use crate::{Refused, process, sys};
 pub unsafe fn restore(
     images: &[&[u8]],
     spares: Option<Spares>,
+    substitutes: &[(PathBuf, PathBuf)],
     note: &[u8],
     pass: &[RawFd],
 ) -> Result<Infallible, Refused> {
     // SAFETY: the caller's promise.
-    unsafe { replace_process(images, spares, note, pass, false) }
+    unsafe { replace_process(images, spares, substitutes, note, pass, false) }
 }
 
 /// Restores the images in a fork, which ends just before any of its own code would run. By the time that this returns,
@@ -63,7 +64,7 @@ pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Trial, Refused> {
         process::probe_allocators();
         let pass = [report.as_raw_fd()];
         // SAFETY: the caller's promise.
-        let attempt = || unsafe { replace_process(images, None, &[], &pass, true) };
+        let attempt = || unsafe { replace_process(images, None, &[], &[], &pass, true) };
         if let Ok(Err(refused)) = catch_unwind(AssertUnwindSafe(attempt)) {
             _ = report.write_all(&postcard::to_stdvec(&Some(refused)).unwrap_or_default());
         }
@@ -99,6 +100,7 @@ impl Trial {
 unsafe fn replace_process(
     images: &[&[u8]],
     spares: Option<Spares>,
+    substitutes: &[(PathBuf, PathBuf)],
     note: &[u8],
     pass: &[RawFd],
     is_trial: bool,
@@ -112,7 +114,8 @@ unsafe fn replace_process(
         return Err(Refused::Failed(format!("the restoring process has {threads} threads")));
     }
     let own_descriptors = sys::open_descriptors()?;
-    let mut files = manifest.requirements.open_files(spares).map_err(Refused::Lacking)?;
+    let requirements = manifest.requirements.clone().with_substitutes(substitutes);
+    let mut files = requirements.open_files(spares).map_err(Refused::Lacking)?;
     let directory = if is_trial { Path::new("/") } else { &manifest.requirements.directory };
     std::fs::create_dir_all(directory)?;
     let directory = rustix::fs::open(directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;

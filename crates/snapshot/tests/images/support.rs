@@ -76,7 +76,7 @@ pub fn why_declined(folder: &Path) -> String {
 pub fn become_image(paths: &[&Path], note: &[u8], pass: &[i32]) -> Refused {
     let images: Vec<_> = paths.iter().map(|path| fs::read(path).unwrap()).collect();
     // SAFETY: the test made them.
-    unsafe { upwell_snapshot::restore(&images.iter().map(Vec::as_slice).collect::<Vec<_>>(), None, note, pass) }
+    unsafe { upwell_snapshot::restore(&images.iter().map(Vec::as_slice).collect::<Vec<_>>(), None, &[], note, pass) }
         .unwrap_err()
 }
 

@@ -11,6 +11,7 @@ import functools
 import os
 import shutil
 import time
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from upwell._process import attached, thread
@@ -48,6 +49,8 @@ _FIRST_KEYWORDS = "path", "name", "src"
 _SKEW_S = 60
 """Between this machine's clock and a file server's."""
 
+before_removal: Callable[[str, bool], None] | None = None
+"""Is told of a path that is about to lose its file or folder, and whether that is only to be moved."""
 _entered: set[str] = set()
 """The folders that a replay has put back only to be in them."""
 
@@ -137,6 +140,10 @@ def _changing(real: Any, name: str) -> Any:
         else:
             site = questions.site_for(asker[0], name, path, args, keywords)
         source = outside.path_of(first) if name in _MOVERS else None
+        if before_removal and name in (*_REMOVERS, *_MOVERS):
+            before_removal(source or path, bool(source))
+            if name == "replace":
+                before_removal(path, False)
         return _Change(name, functools.partial(real, *args, **keywords), path, source).make(site)
 
     return call

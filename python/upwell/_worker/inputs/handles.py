@@ -7,6 +7,7 @@ something that is not in the log. Only then does the real file take that number 
 from __future__ import annotations
 
 import contextlib
+import errno
 import fcntl
 import hashlib
 import io
@@ -15,6 +16,7 @@ import stat
 import struct
 import time
 import weakref
+from collections.abc import Callable
 from os import close, fstat, ftruncate, lseek, pread, pwrite, read, write
 from os import open as open_for_real
 from typing import Any, NamedTuple
@@ -112,6 +114,8 @@ class Handle:
         self._marks: set[str] = set()
         self._is_new = False
         """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
+        self.await_file: Callable[[], None] | None = None
+        """The file has gone, which a replay need not mind. This comes before whatever needs it all the same."""
         self.first_inode = self.inode
         self._name, self._flags, self._token, self._is_real = path, flags, token, is_real
         self._reads, self._writes, self._others = (site_of(kind, path) for kind in ("read", "write", "use"))
@@ -184,6 +188,9 @@ class Handle:
         """An image has been restored. If the file `is_gone`, a placeholder has its number."""
         self.inode, self._is_real = fstat(self.descriptor).st_ino, self._is_real and not is_gone
         self._may_have_tail = True
+
+    def has_only_recorded_reads(self) -> bool:
+        return self._is_real and not self._is_writable and not self._is_exposed and self._kept is None
 
     def read(self, size_bytes: int | None = -1) -> bytes:
         wanted_bytes = -1 if size_bytes is None else size_bytes
@@ -262,7 +269,13 @@ class Handle:
     def _look_again(self, entry: bytes | Summary | _Sighting) -> None:
         if isinstance(entry, _Sighting):
             self._is_too_large = True
-            self._open_real()
+            try:
+                if not self.await_file:
+                    self._open_real()
+            except FileNotFoundError:
+                if self._is_writable or self._is_exposed:
+                    raise
+                self.await_file = self._require_path
             if not self._is_writable and self._is_exposed and not entry.matches(_sight(self.descriptor)):
                 self._tell()
         elif self._is_writable:
@@ -481,6 +494,8 @@ class Handle:
     def fileno(self, *, is_kept: bool = False) -> int:
         """Native code may now do anything with the file. If the number `is_kept`, it need not ask again."""
         self._is_exposed, self._is_changed = True, self._is_writable
+        if self.await_file:
+            self._open_real()
         if self._is_readable and self._is_writable and self.path and not self.is_lost:
             with unrecorded():
                 maps.paths.add(os.path.realpath(self.path))
@@ -569,9 +584,15 @@ class Handle:
             ftruncate(self.descriptor, position) if data is None else _write_at(self.descriptor, data, position)
 
     def _open_real(self, flags: int = 0) -> None:
+        if self.await_file:
+            self.await_file()
         if not self._is_real and self.path is not None and not (self._is_writable and disks.is_guarded):
             with io.FileIO(open_for_real(self.path, self._flags & ~_CREATING | flags, 0o666)) as real:
                 self._take(real.fileno(), is_real=True)
+
+    def _require_path(self) -> None:
+        if self.path is None:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), self._name)
 
     def _leave_copy(self) -> None:
         """If the real file has only grown. One that was replaced or removed stays as it was for whoever has it open."""
@@ -589,6 +610,7 @@ class Handle:
         lseek(other, self.tell(), os.SEEK_SET)
         os.dup2(other, self.descriptor, inheritable=os.get_inheritable(self.descriptor))
         self.inode, self._is_real, self._is_copy = fstat(other).st_ino, is_real, False
+        self.await_file = None
 
     def _tell(self) -> None:
         if not self._has_told:
@@ -643,6 +665,11 @@ def _sight(descriptor: int) -> _Sighting:
     offsets = [*range(0, size_bytes, max(size_bytes // _SAMPLES, _SAMPLE_BYTES)), max(size_bytes - _SAMPLE_BYTES, 0)]
     samples = hashlib.sha1(b"".join(pread(descriptor, _SAMPLE_BYTES, offset) for offset in offsets)).digest()
     return _Sighting(size_bytes, samples, status.st_ino, status.st_mtime_ns)
+
+
+def likeness(descriptor: int) -> tuple[int, bytes]:
+    """What a copy of a large file has in common with it."""
+    return _sight(descriptor)[:2]
 
 
 def _is_mapped(inode: int) -> bool:

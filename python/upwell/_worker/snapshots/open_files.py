@@ -22,8 +22,11 @@ from upwell._recording import unrecorded
 from upwell._worker.inputs import handles, maps, native_reads
 from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, is_database
+from upwell._worker.snapshots.substitutes import Identity
 
 _IN_MEMORY = "/memfd:"
+_MAX_REMOVED_BYTES = 1 << 30
+"""Of a map that travels as memory."""
 _WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ (\S+ \d+) +(.*)$", re.MULTILINE)
 
 _mapped_files: set[bytes] = set()
@@ -67,6 +70,20 @@ def _writable_maps() -> dict[str, int]:
     return found
 
 
+def _removed_maps(files: list[_File], doomed: list[str]) -> list[_File]:
+    """The descriptors of those that are reached by one map alone, or will be once the `doomed` paths have gone."""
+    with io.FileIO("/proc/self/maps") as table:
+        regions = _WRITABLE_MAP.findall(table.readall())
+    names, paths = (
+        [os.fsdecode(name) for _, _, file, name in regions if file in _mapped_files],
+        [it.path for it in files],
+    )
+    alone = [
+        it for it in files if names.count(it.path) == paths.count(it.path) == 1 and not handles.find(it.descriptor)
+    ]
+    return [it for it in alone if it.status.st_nlink == (it.path in doomed) and it.status.st_size <= _MAX_REMOVED_BYTES]
+
+
 def _sort() -> tuple[list[_File], list[_File]]:
     """Those that can be held, and the others. A map of Python's has a descriptor of its own."""
     files = []
@@ -104,7 +121,12 @@ class OpenFiles:
         self.paths: list[str] = []
         """Of those that the last image needs in place."""
         self.maps: dict[str, int] = {}
-        """The writable ones that the last image has. It holds none in the middle of a call."""
+        """The writable ones that the last image has. It holds none in the middle of a call, but ahead of a removal."""
+        self.identities: dict[str, Identity | None] = {}
+        self.removed_maps: list[str] = []
+        """Those that have no file any more, and travel in it as memory."""
+        self.doomed: list[str] | None = None
+        """While an image is taken ahead of a removal or a move: the maps' files that will be gone."""
         self._saved: list[tuple[_File, handles.Handle | None, bytes]] = []
 
     def have_maps_outrun_image(self) -> bool:
@@ -114,18 +136,25 @@ class OpenFiles:
 
     def before_snapshot(self) -> list[int]:
         actor, (held, others) = process.actor, _sort()
-        holds_maps = actor and actor.has_maps_in_images and (thread.run is None or actor.is_replying)
-        self.maps = _writable_maps() if holds_maps and actor and actor.background is None else {}
+        removed, self.maps = [], {}
+        if actor and actor.has_maps_in_images and actor.background is None:
+            mapped, removed = _writable_maps(), _removed_maps([*held, *others], self.doomed or [])
+            if thread.run is None or actor.is_replying or self.doomed is not None:
+                self.maps = {path: size for path, size in mapped.items() if all(it.path != path for it in removed)}
+        self.identities = {path: Identity.of(path) for path in self.maps}
+        self.removed_maps, held = [it.path for it in removed], [it for it in held if it not in removed]
         held += [it for it in others if it.path in self.maps and not locked_files.locks_of(it.descriptor)]
         self._saved = [(it, handles.find(it.descriptor), _secure(it)) for it in held]
-        self.paths = [it.path for it, _, _ in self._saved if it.status.st_nlink]
+        self.paths = [it.path for it in held if it.status.st_nlink]
+        self._saved += [(it._replace(status=_without_links(it.status)), None, b"") for it in removed]
         return [it.descriptor for it, _, _ in self._saved]
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         saved, self._saved = self._saved, []
+        moved = _follow_maps(self.identities) if is_restored and self.maps else {}
         for file, handle, contents in saved if is_restored else ():
             try:
-                opened, is_gone = _reopen(file, contents), False
+                opened, is_gone = _reopen(file._replace(path=moved.get(file.path, file.path)), contents), False
             except OSError:  # A call that is about to be replayed may have moved it.
                 opened, is_gone = handles.placeholder(file.status.st_size), True
             os.lseek(opened, file.position, os.SEEK_SET)
@@ -133,6 +162,16 @@ class OpenFiles:
             os.close(opened)
             if handle:
                 handle.note_reopening(is_gone=is_gone)
+
+
+def _without_links(status: os.stat_result) -> os.stat_result:
+    return os.stat_result((*status[:3], 0, *status[4:]))
+
+
+def _follow_maps(identities: dict[str, Identity | None]) -> dict[str, str]:
+    """Where a restore has found their files."""
+    now = {Identity.of(path): path for path in _writable_maps()}
+    return {path: now[identity] for path, identity in identities.items() if identity in now}
 
 
 def _secure(file: _File) -> bytes:

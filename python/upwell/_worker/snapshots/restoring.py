@@ -56,7 +56,12 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
     lost = [path for path, disk in header.made.items() if order.has_fallback and disks.is_lost(path, disk)]
     lost += [path for path in header.needed if order.has_fallback and not disks.exists(path)]
     while True:
-        if not (lacks := lost or _native.image_lacks(header.requirements)):
+        substitutes = header.wanted.moved()
+        lacks = lost or _native.image_lacks(header.requirements, substitutes)
+        if lacks and not order.has_fallback and (missing := header.wanted.missing()):
+            substitutes += missing
+            lacks = _native.image_lacks(header.requirements, substitutes)
+        if not lacks:
             base: Any = session.get([adopt(header.base)], None)[0]
             if _errors.is_error(base):
                 raise _errors.exception_of(base)
@@ -65,7 +70,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             put_back = [each for path in header.outputs for each in disks.absent(path)]
             note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past], put_back)
             try:
-                _native.restore_image([*changes, *base[2]], note=pickle.dumps(note), pass_fds=descriptors)
+                _native.restore_image([*changes, *base[2]], pickle.dumps(note), descriptors, substitutes)
             except _native.ImageRefused as refusal:
                 lacks = [str(refusal)]
             capturer.carry_on()

@@ -22,9 +22,9 @@ from upwell._native import Capturer, Noise, Performer, Recorder, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import disks, large_files, locations, made, native_reads
+from upwell._worker.inputs import changes, disks, large_files, locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
-from upwell._worker.snapshots import memory, moments, restoring, scratch, signals
+from upwell._worker.snapshots import memory, moments, restoring, scratch, signals, substitutes
 from upwell._worker.snapshots.limits import Limits
 from upwell._worker.snapshots.locked_files import LockedFiles
 from upwell._worker.snapshots.machines import Needs
@@ -81,10 +81,12 @@ class Snapshotter:
         self.open_files = OpenFiles()
         self.locked_files = LockedFiles()
         process.snapshot_hooks += self.open_files, SharedFiles(self.locked_files), self.locked_files
-        process.snapshot_hooks += Limits(), Pools(), OwnProcess()
+        self._large_inputs = substitutes.LargeInputs()
+        process.snapshot_hooks += self._large_inputs, Limits(), Pools(), OwnProcess()
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
+            changes.before_removal = self._take_before_removal
             Noise.ahead_of_outputs(self._take_for_noise)
             Noise.after_updates(self._consider_update)
 
@@ -186,6 +188,22 @@ class Snapshotter:
         if run and is_small:
             self._take_at_once(run)
 
+    def _take_before_removal(self, path: str, is_move: bool) -> None:
+        """If the last image needs a map's file there. The map has been closed by now, or else it travels as memory."""
+        run, actor, files = thread.run, process.actor, self.open_files
+        if not (files.maps and run and actor and actor.has_images_with_replies()) or run.deterministic or run.finished:
+            return
+        with unrecorded():
+            folder, name = os.path.split(os.path.normpath(path))
+            within = os.path.join(os.path.realpath(folder), name, "")
+        needed = [it for it in files.maps if (it + os.sep).startswith(within)]
+        if needed and threading.current_thread() is threading.main_thread():
+            files.doomed = [] if is_move else needed
+            try:
+                self._take_at_once(run)
+            finally:
+                files.doomed = None
+
     def _take_for_noise(self) -> None:
         """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""
         run, actor = thread.run, process.actor
@@ -235,8 +253,11 @@ class Snapshotter:
     def _take_at_once(self, run: Run) -> bool:
         if self._step is None or self._step[0] != run.id:
             self._step = run.id, time.monotonic()
-        self.is_in_use = True
-        return self.with_reply(run)
+        self.is_in_use, self._large_inputs.are_dispensable = True, process.actor is None
+        try:
+            return self.with_reply(run)
+        finally:
+            self._large_inputs.are_dispensable = False
 
     def _await_writer(self) -> None:
         while self._is_busy():
@@ -327,13 +348,16 @@ class Snapshotter:
             del outcome  # That ends the writer.
             return False
         else:
-            if self.locked_files.files:
+            if self.locked_files.files or self.open_files.removed_maps:
                 _await_image(outcome[0])
-            self.capturer.begin(is_in_step=run is not None, is_unrepeatable=bool(actor and actor.is_replying))
+            # An image that needs a map's file keeps its fallback, since the next call may remove that.
+            is_unrepeatable = bool(actor and actor.is_replying and not self.open_files.maps)
+            self.capturer.begin(is_in_step=run is not None, is_unrepeatable=is_unrepeatable)
             resources = process.actor.resources if process.actor else run.resources if run else {}
             needs = Needs(resources, made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place())
             is_early = self._is_for_noise and self._step and time.monotonic() - self._step[1] < _FIRST_IN_A_STEP_S
-            header = _header(subject, scratch.candidates(run) if run and is_early else [])
+            wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths)
+            header = _header(subject, scratch.candidates(run) if run and is_early else [], wanted)
             work = self._writing, *outcome, header, needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
         self._pace.restart()
@@ -363,6 +387,7 @@ class Snapshotter:
                     leave_fds=[it for it in (*left, *holdings.descriptors, *_gauges()) if it not in streams],
                     locked_fds=[it.descriptor for it in self.locked_files.files],
                     updated_files=[*self.locked_files.reopened(), *self.open_files.maps],
+                    copied_files=self.open_files.removed_maps,
                     leave_mappings=_STORE_MAPPINGS,
                     copy_ranges=holdings.ranges,
                 )
@@ -425,7 +450,7 @@ class Snapshotter:
 
 
 def _await_image(writer: ImageWriter) -> None:
-    """Its writer shares the locks, and would keep them after this process had closed their files."""
+    """Its writer shares the locks, and would keep them after this process had closed their files. So with a map."""
     poll = select.poll()
     poll.register(writer, select.POLLIN)
     poll.poll()
@@ -440,13 +465,13 @@ def _subject(run: Run | None) -> str:
     return f"The actor {name}" if run is None or run.kind == "constructor" else f"The method {name}.{thread.label}"
 
 
-def _header(subject: str, needed: list[str]) -> Header:
+def _header(subject: str, needed: list[str], wanted: substitutes.Wanted) -> Header:
     program = attached().program
     packages = filter(None, [program.environment.working_dir, *program.environment.modules])
     archives = [(package.digest, package.archive._id) for package in packages]
     shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.packages")) else []
     own = {path: disks.disk_of(path) for path in made.by_this_job()} if _is_task_or_script() else {}
-    return Header(subject, program.job, archives, shelves, _outputs(), own, needed)
+    return Header(subject, program.job, archives, shelves, _outputs(), own, needed, wanted)
 
 
 def _is_task_or_script() -> bool:

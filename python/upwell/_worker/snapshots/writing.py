@@ -13,6 +13,7 @@ from upwell._worker.snapshots.machines import Machines, Needs
 
 if TYPE_CHECKING:
     from upwell._native import Capturer, ImageWriter, ObjectRef, Session
+    from upwell._worker.snapshots.substitutes import Wanted
 
 TAG = 73
 """Of the payload, which tells it from a pickled checkpoint."""
@@ -39,6 +40,7 @@ class Header(NamedTuple):
     """What a task has made, each with its disk. If that is lost, a replay from further back would make them again."""
     needed: list[str]
     """What may be a young step's scratch files. If one has gone since, such a replay would make that again too."""
+    wanted: Wanted
     requirements: bytes = b""
     base: bytes = b""
 

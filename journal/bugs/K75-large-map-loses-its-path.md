@@ -1,0 +1,22 @@
+# K75: an actor waited for ever for the file of its large map
+
+**How it showed.** An actor with a writable map of over 8 MB, and no pickle, has [an image with each reply](K4-pickle-is-trusted.md). If it died in a call that renamed or removed the map's file, or at any time after removing it
+while it was mapped, no node could restore it. If the call had put a new file at the old path, the image mapped that one.
+
+**Cause.** The image knew the file by its path alone, no image could hold a map that had lost its file, and one that goes with a reply drops its fallback.
+
+**Fix.**
+
+- A savepoint goes ahead of a removal or a move that would take the file from the last image. The map has been closed by then, or else a file that is about to go travels in the image as memory, as it does in later ones.
+- An image knows the file by its inode and its birth. If the path has lost it, a restore looks for it below the folder and the one above (`_worker/snapshots/substitutes.py`).
+- Such an image keeps its fallback, which serves when the file has been moved further.
+
+**Test.** `large_map_loses_its_path.py`. By hand, actors were exact that died as they closed and removed the file, made it anew, removed or renamed its folder, rotated it, replaced it by a larger one, or moved it far away.
+
+**Cost.** One more image in a call that removes or moves the file. A map whose file has gone is in every later image, and the actor stands still while that is written. Neither was measured.
+After a restore that memory is the actor's alone, though another process had mapped the file before it went.
+
+## Still open
+
+The actor waits, or dies in its fallback, if a command or native code removes the file and the actor dies before its next image: `large_map_is_removed_by_a_command.py`. The bytes are then nowhere.
+So it is for a file that is removed while it is mapped, if it has over 1 GB, two maps, or a file object that is still open on it. Those were not tried.
