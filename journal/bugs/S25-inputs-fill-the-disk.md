@@ -19,8 +19,13 @@
 The test is `admitted/inputs_wait_for_room_for_ever.py`. The cost: a disk that is full for longer fails steps that would have ended once it had room, and an async or
 threaded actor's other new calls fail with the one that read too much.
 
-**A call that others have seen** is not failed. Where calls overlap, a reply may have shown what an open call has done so far, and no replay could give that reply
-without it. So that call waits for room, with a warning, and each newer one raises. The only other way to end it is to lose the actor.
+An actor whose own history has filled the disks has no room for the checkpoint that would free it. Its calls that read much go on raising until room is made, or it is killed.
+We tried keeping room for a checkpoint, and ordering one ahead of the next call. That cured the first such stall of an actor and not its second, and was taken out.
 
-**A large file's contents** are a value of their own. If that does not fit, the file is not recorded, like [one of over 256 MB](F5-half-live.md), and the driver is told.
-To raise would fail programs that meet no other fault, and whose files never change.
+Where nodes share a disk, several may write their logs again at once. In this test the free room has fallen to 1 MB for a moment, though no node stopped.
+
+**Still open.** A call that others have seen is not failed (`admitted/seen_call_waits_for_room_for_ever.py`). Where calls overlap, a reply may have shown what an open call has done so far, and no replay could give that reply
+without it. So that call waits for room, with a warning, and each newer one raises. So does a call that was open when its worker died.
+A replay could raise the error inside the call, where its record ends. That was not tried.
+
+**A large file's contents** are a value of their own. If that does not fit, [the file is not recorded](F5-half-live.md). [Other large inputs](S70-large-input-left-out.md) wait, and raise.

@@ -21,3 +21,6 @@ jobs could have been some three times as many before the node was killed for lac
 
 **Not taken.** Jobs on disk would need the tables there, and the log, which every copy keeps in memory. A refusal bounds nothing: a task is not told of one, and its history has each.
 The old test asked that a backlog take no memory at all from 1 GiB on, and was replaced by one that asks for a bound, and for every result.
+
+**Still open.** A correct program can thus wait for ever (`durability/backlog_waits_for_its_producer.py`). Some bound must, unless jobs go to disk, which was not tried. This one comes early for the smallest jobs:
+we measured 440 bytes for a task and 900 for a call, against the 4 KiB that each is allowed. A bound on the memory in use would come later, and was not tried either.

@@ -510,7 +510,7 @@ class Recorder:
         """The size of the largest input that `keep` would take now."""
 
     @staticmethod
-    def keep(content: bytes) -> str | None:
+    def keep(content: bytes, is_file: bool) -> str | None:
         """Has the object store keep a large input for a replay. Returns its name, to be recorded, if there is room."""
 
     @staticmethod

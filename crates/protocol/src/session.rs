@@ -251,8 +251,11 @@ pub enum PutKind {
     Arguments,
     /// Its process will go on using it whether or not it was refused, so it is not refused if it is inline.
     Code,
-    /// Something large that the step `within` has read. Its inputs name it, and it has no place in its history.
+    /// Something large that the step `within` has read. Its inputs name it, and it has no place in its history. A replay
+    /// cannot do without it, so it waits for room.
     Input,
+    /// The same, from a file that the step does not write. If it is refused, a replay reads the file anew.
+    File,
 }
 
 impl Op {

@@ -31,14 +31,14 @@ impl Contents {
     }
 
     /// Equal contents are stored once. `None` if there is no room.
-    pub fn keep(&mut self, [id, blob]: [TaskId; 2], digest: Digest, bytes: Bytes) -> Option<ObjectId> {
+    pub fn keep(&mut self, [id, blob]: [TaskId; 2], kind: PutKind, digest: Digest, bytes: Bytes) -> Option<ObjectId> {
         if !self.known.contains_key(&digest) && bytes.len() <= self.room_bytes() {
             self.unsent_bytes += bytes.len();
             self.stored_bytes += bytes.len();
             let blob = Blob { id: blob.blob(), size_bytes: bytes.len() as u64, digest, rebuild_us: 0 };
             let value = Value { body: Body::Blob(blob), refs: Vec::new(), is_error: false };
             let staged = Staged { id: blob.id, placed_in: None, bytes: Some(bytes) };
-            self.unsent.push((Op::Put { id, value, digest, kind: PutKind::Input }, staged));
+            self.unsent.push((Op::Put { id, value, digest, kind }, staged));
             self.known.insert(digest, id.result(0));
         }
         self.known.get(&digest).copied()

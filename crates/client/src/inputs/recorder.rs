@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use upwell_protocol::session::{Branch, Op};
+use upwell_protocol::session::{Branch, Op, PutKind};
 use upwell_protocol::{ObjectId, TaskId, codec};
 use upwell_session::{Confirmation, Context, Made, Urgency};
 use xxhash_rust::xxh3::xxh3_64;
@@ -321,12 +321,12 @@ impl<'a> Recorder<'a> {
     }
 
     /// Has the object store keep a large input for a replay. Record what this returns.
-    pub fn keep(self, host: &impl Host, content: &[u8]) -> Option<ObjectId> {
+    pub fn keep(self, host: &impl Host, kind: PutKind, content: &[u8]) -> Option<ObjectId> {
         self.reader().filter(|_| !OwnTape::is_mounted())?;
         let payload = Outgoing { buffers: vec![content], ..Outgoing::default() };
         let (digest, bytes) = host.block(|| (payload.digest(), payload.to_bytes()));
         let ids = self.state().map(|mut state| [(); 2].map(|()| state.session.next_id()))?;
-        self.with_inputs(|inputs, _| inputs.contents.keep(ids, digest, bytes))?
+        self.with_inputs(|inputs, _| inputs.contents.keep(ids, kind, digest, bytes))?
     }
 
     /// What was kept. `None` if the store had no room for it.

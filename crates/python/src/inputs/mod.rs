@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_client::{self as client, Clock, OwnTape, Site};
 use upwell_protocol::TaskId;
-use upwell_protocol::session::Branch;
+use upwell_protocol::session::{Branch, PutKind};
 
 pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
@@ -189,8 +189,9 @@ impl Recorder {
     }
 
     #[staticmethod]
-    fn keep(py: Python, content: &[u8]) -> Option<String> {
-        recorder()?.keep(&Interpreter::new(py), content).map(|id| id.to_string())
+    fn keep(py: Python, content: &[u8], is_file: bool) -> Option<String> {
+        let kind = if is_file { PutKind::File } else { PutKind::Input };
+        recorder()?.keep(&Interpreter::new(py), kind, content).map(|id| id.to_string())
     }
 
     #[staticmethod]

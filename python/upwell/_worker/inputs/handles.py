@@ -208,7 +208,7 @@ class Handle:
             if is_first_step and (self._is_copy or self._kept == _version(self.descriptor)):
                 entry = len(data)
             else:
-                entry = outside.keep(data)
+                entry = outside.keep(data, is_file=not self._is_writable)
                 if is_first_step and self._is_too_large:
                     large_files.note_read(len(data))
             record(self._reads, (position, entry))
@@ -262,7 +262,7 @@ class Handle:
             outside.touch_unrecorded()
             record(site, _sight(self.descriptor))
         else:
-            record(site, outside.keep(_read_at(self.descriptor, size_bytes, 0)))
+            record(site, outside.keep(_read_at(self.descriptor, size_bytes, 0), is_file=not self._is_writable))
             self._kept = None if self._is_writable else version
             outside.touch(size_bytes)
 

@@ -76,23 +76,23 @@ class Summary(NamedTuple):
         return self[:2] == Summary.of(content)[:2]
 
 
-def keep(content: bytes) -> bytes | Summary:
-    """What to record in place of these bytes."""
+def keep(content: bytes, *, is_file: bool = False) -> bytes | Summary:
+    """What to record in place of these bytes. A file's can be read anew, so they do not wait for room on the disks."""
     if len(content) > Recorder.room_bytes():
         touch_unrecorded()
         return Summary.of(content)
-    kept = _store_if_large(content)
+    kept = _store_if_large(content, is_file=is_file)
     return Summary.of(content, kept) if kept else content
 
 
-def _store_if_large(content: bytes) -> str | None:
+def _store_if_large(content: bytes, *, is_file: bool = False) -> str | None:
     global _taped
     if len(content) <= _LATE_INLINE_BYTES:
         return None
     step = thread.run.id if thread.run else _taped[0]
     taped_bytes = _taped[1] if step == _taped[0] else 0
     if len(content) > _INLINE_BYTES or taped_bytes > _MAX_TAPED_BYTES:
-        return Recorder.keep(content)
+        return Recorder.keep(content, is_file)
     _taped = step, taped_bytes + len(content)
     return None
 

@@ -102,8 +102,16 @@ pub(super) fn rule(
 
     let is_logged = is_open && !actor.is_some_and(|spec| spec.keeps_no_history());
     let lack = |size_bytes| cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, Need::Upkeep);
-    if inputs_bytes > 0 && is_logged && lack(claim_bytes).is_some() {
-        let Some(failure) = lack(inputs_bytes) else { return Ruling::Wait };
+    let lack_for_inputs = match &request.op {
+        Op::Put { value, kind: PutKind::Input, .. } => shortage_for(cx, desk, value, Need::Upkeep),
+        _ if inputs_bytes == 0 || !is_logged || lack(claim_bytes).is_none() => None,
+        _ if lack(inputs_bytes).is_none() => return Ruling::Wait,
+        _ => lack(inputs_bytes),
+    };
+    if let Some(failure) = lack_for_inputs {
+        if !is_logged {
+            return refuse(desk, request, asker, failure);
+        }
         if caller.short_since.is_none() {
             desk.ledger.snapshots.want_room(cx.now);
         }
@@ -144,8 +152,8 @@ pub(super) fn rule(
         blob.into_iter().for_each(|blob| desk.keeper.let_go(desk.ledger, blob.id));
     }
     // A driver that waits for the answer needs no warning, as its call raises.
-    if let (Some(failure), Op::Put { kind: PutKind::Input, .. }) = (&refusal, &request.op) {
-        let text = format!("A large input is not recorded, since {failure}. A replay would read it anew.");
+    if let (Some(failure), Op::Put { kind: PutKind::File, .. }) = (&refusal, &request.op) {
+        let text = format!("A large file is not recorded, since {failure}. A replay would read it anew.");
         warnings.push(Warning { key: "no room for an input".into(), text });
     } else if let Some(failure) = refusal.as_ref().filter(|_| asker.is_step || !request.confirm) {
         let text =
@@ -253,6 +261,7 @@ fn shortage_for_data(cx: &Context, desk: &Desk, op: &Op, asker: Asker) -> Option
             let need = if size_bytes > TRIFLE_BYTES { Need::Log } else { Need::Control };
             cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, need).filter(|_| may_refuse)
         }
+        Op::Put { kind: PutKind::Input, .. } => None,
         Op::Put { value, kind, .. } if *kind != PutKind::Code || value.blob().is_some() => {
             shortage_for(cx, desk, value, need_of(bytes_of(value)))
         }

@@ -146,7 +146,7 @@ impl Desk<'_> {
         let Asker { id, reader, by } = asker;
         match op {
             Op::Submit { spec, digest, site } => self.submit(cx, asker, spec, (digest, site)),
-            Op::Put { id, value, kind: PutKind::Input, .. } => {
+            Op::Put { id, value, kind: PutKind::Input | PutKind::File, .. } => {
                 if matches!(by, By::Step { .. }) {
                     self.ledger.commit(cx, Record::Put { by, id, value, program: None, is_arguments: false });
                 }

@@ -126,7 +126,7 @@ impl Player {
             Op::Submit { spec, digest, .. } => {
                 self.make(number, within, spec.id, digest, &format!("call of {}", spec.label))
             }
-            Op::Put { kind: PutKind::Input, .. } => {}
+            Op::Put { kind: PutKind::Input | PutKind::File, .. } => {}
             Op::Put { id, value, digest, .. } => {
                 self.values.insert(id.result(0), value);
                 self.make(number, within, id, digest, "put");
