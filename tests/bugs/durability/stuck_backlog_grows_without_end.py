@@ -24,6 +24,16 @@ def produce(model):
     return sum(ray.get(refs)) // len(refs)
 
 
+def node_mb():
+    return max(it.memory_info().rss for it in psutil.process_iter()) >> 20  # The node is the largest.
+
+
+def has_stopped_growing():
+    before_mb = node_mb()
+    time.sleep(2)
+    return node_mb() <= before_mb + 1
+
+
 def main():
     Path(DIR, "meminfo").write_text(f"MemTotal: {MEMORY_MB << 10} kB\nMemAvailable: {MEMORY_MB << 10} kB\n")
     sh(f"mount --bind {DIR}/meminfo /proc/meminfo && mount -t tmpfs none /sys/fs/cgroup")
@@ -34,10 +44,10 @@ def main():
     with ray.batch():
         others = [score.remote(None, b"x") for _ in range(5_000)]
     done = sum(get(others))
-    used_mb = max(it.memory_info().rss for it in psutil.process_iter()) >> 20  # The node is the largest.
-    print(f"the node has {used_mb} MB")
+    has_stopped = wait_until(has_stopped_growing, 60)
+    print(f"the node has {(used_mb := node_mb())} MB")
     Path(DIR, "loaded").touch()
-    return differs((used_mb < MEMORY_MB, done, get(producers, 100)), (True, 5_000, [900] * PRODUCERS))
+    return differs((has_stopped and used_mb < MEMORY_MB, done, get(producers, 100)), (True, 5_000, [900] * PRODUCERS))
 
 
 run(main)
