@@ -10,6 +10,7 @@ import contextlib
 import functools
 import os
 import shutil
+import tempfile
 import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -71,6 +72,8 @@ class _Done(NamedTuple):
 
 def install() -> None:
     questions.replace_all(_CHANGES, _changing)
+    if hasattr(tempfile, "_rmtree"):  # Debian's has kept the real one.
+        tempfile._rmtree = shutil.rmtree
     questions.replace_all({"os": "chdir"}, _entering)
 
 
