@@ -12,4 +12,4 @@ so it reads and answers the same, and leaves out its changes. That goes for `for
 **Cost.** A save for each such process, and up to 64 MB of tape in it. It waits for no save itself, but to read a file of 100 kB takes it 0.2 ms and not 0.016, on a crowded machine.
 
 A child now shares [a task's trouble with native code](F13-native-readers.md). One that leaves a writable memory map is run again in full, since its writes to that are.
-What is left is counted under [F11](F11-children-run-again.md): a child that was still running or was killed, its other threads, and children that race for their work.
+What is left is counted under [F11](F11-children-run-again.md): a child that was still running or was killed, its other threads, and [children that race for their work](F85-children-that-share-a-queue.md).

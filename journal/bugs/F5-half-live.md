@@ -15,10 +15,10 @@ A task that trained 2 MB of weights trained them twice.
 **A file of over 256 MB** that changed before a task's replay was read as it was by then (`huge_file_changes_under_a_replay.py`, and `open_huge_file_...`). A task that has read 64 MB of such files now takes a savepoint
 ahead of its next call or item, unless it holds most of that in memory (`_worker/inputs/large_files.py`). That took 0.8 s on a crowded machine.
 
-What it read since the last savepoint was read again (`part_of_a_huge_file_changes_under_a_replay.py`). Now each read of such a file is kept like any other input, up to 256 MB between two outputs.
+What it read since the last savepoint was read again (`part_of_a_huge_file_changes_under_a_replay.py`). Now each read of such a file is kept like any other input, up to 256 MB between two savepoints ([F86](F86-streamed-file-filled-the-disk.md)).
 So a task that streams a large file and makes calls has it copied to the store, 64 MB at a time. For 600 MB in pieces of 4 MB that took 8.8 s and not 3.2, on a crowded machine.
 
-**Still open.** A task that reads more than that between two outputs, and holds it, reads the rest again (`held_huge_file_changes_under_a_replay.py`). So does native code that is given a file of over 32 MB. The user is told.
+**Still open.** A task that reads more than that, and holds it or has threads, reads the rest again (`held_huge_file_changes_under_a_replay.py`). So does native code that is given a file of over 32 MB. The user is told.
 The old bytes must be kept somewhere, and no bound on that is right for every file. With none, each of a thousand tasks that load one large model would store it three times, and wait when the disks were full.
 That was not tried. A savepoint has [a harm of its own](F13-native-readers.md), too.
 

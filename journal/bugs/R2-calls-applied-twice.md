@@ -53,7 +53,7 @@ To run it anew with the old child's history was rejected: that history is droppe
 and nothing is guessed (`stream_mixes_two_runs.py`). Each such call takes 60 ms. The other programs now take their noise from an unrecorded clock.
 
 **Names of threads.** A task's pool tagged each call with its thread's name, which depends on a race and on how many pools the worker has had. The numbers in default names are now recorded, and a piece of
-work is told the name that it first had (`inputs/thread_names.py`, and `tagged_uploads` in `make ordinary`). So in a replay two pieces may have one name at a time.
+work is told the name that it first had (`inputs/thread_names.py`, and `tagged_uploads` in `make ordinary`). [R87](R87-threads-name-as-a-key.md) has the limits of that.
 
 Still open, for other noise or in a task that can have no savepoint, and all warned of:
 

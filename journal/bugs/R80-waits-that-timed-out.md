@@ -5,7 +5,7 @@ remembered no reports. An actor that polled a pool died in its replay.
 
 **Cause.** `Future.done` was recorded, but not `result(timeout)`, `Event.wait(timeout)`, `is_set`, `is_alive`, or a pool's `ready` and `get(timeout)`.
 
-**Fix.** Each answer is recorded. A replay that is told that something has happened first waits for it. For an event or a thread it waits a minute at most.
+**Fix.** Each answer is recorded. A replay that is told that something has happened first waits for it. For an event or a thread it waits [10 s at most](R86-told-of-an-event-that-was-not-set.md).
 
 The first version did not wait for an event that had ever been cleared, and so broke a handshake by two events. Now the answer goes with how often the event had been set, and a replay waits for that many.
 

@@ -1,6 +1,7 @@
 """What a step has done to files, other processes and servers is not done again by its replay."""
 
 import asyncio
+import collections
 import concurrent.futures
 import contextlib
 import fcntl
@@ -17,6 +18,7 @@ import queue
 import random
 import runpy
 import shutil
+import signal
 import socket
 import socketserver
 import sqlite3
@@ -566,6 +568,37 @@ def test_a_process_that_had_ended_answers_again_and_changes_nothing_again(testbe
     assert [(folder / method / "log").read_text().split()[1:] for method in methods] == [["once"]] * 3
 
 
+@pytest.mark.parametrize("source", ["queue", "manager", "counter"])
+def test_processes_that_share_out_a_queue_in_another_way_write_what_they_say(testbed, folder, source):
+    def write_shard(number, jobs, turns, shares, counter):
+        with upwell.unrecorded():
+            is_replay = (folder / "is_replay").exists()
+        turns[number ^ is_replay].wait()
+        if source == "counter":
+            counter.value = shares[number] = counter.value + 1
+        else:
+            shares[number] = jobs.get()
+        (folder / f"shard{number}").write_text(str(shares[number]))
+        turns[1].set()
+
+    def work():
+        context = multiprocessing.get_context("fork")
+        with context.Manager() as manager:
+            jobs = (manager if source == "manager" else context).Queue()
+            shared = jobs, [context.Event(), context.Event()], context.Array("i", 2), context.Value("i")
+            children = [context.Process(target=write_shard, args=(number, *shared)) for number in range(2)]
+            for job, child in enumerate(children):
+                child.start()
+                jobs.put(job)
+            shared[1][0].set()
+            for child in children:
+                child.join()
+        with upwell.unrecorded():
+            return [int((folder / f"shard{number}").read_text()) for number in range(2)] == shared[2][:]
+
+    assert once(testbed, work, (folder / "is_replay").touch)
+
+
 def test_requests_by_httpx_and_aiohttp_are_sent_once(testbed):
     async def by_coroutines():
         import aiohttp
@@ -1006,6 +1039,87 @@ def test_a_tasks_threads_take_locks_and_fill_queues_in_the_same_order_again(test
     once(testbed, work)
 
 
+def test_an_interrupt_leaves_no_lock_held(testbed):
+    @upwell.remote(max_calls=1)
+    def count_leaks():
+        threading.Thread().start()
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        locks = [threading.Lock() for _ in range(100)]
+        for lock in locks:
+            with contextlib.suppress(KeyboardInterrupt):
+                signal.setitimer(signal.ITIMER_REAL, 0.001)
+                while True:
+                    with lock:
+                        len(locks)
+        return sum(lock.locked() for lock in locks)
+
+    assert upwell.get(count_leaks.remote()) == 0
+
+
+def test_a_replay_in_a_cold_worker_is_not_told_of_what_a_warm_one_had_set_up(testbed, folder):
+    def work():
+        is_loaded, model = threading.Event(), []
+        loader = threading.Thread(target=lambda: (model.append("thread"), time.sleep(0.5)))
+        with upwell.unrecorded():
+            if not (folder / "is_cold").exists():
+                loader.start()
+                model.append("event")
+                vars(is_loaded)["_flag"] = True  # As an earlier task would have left it.
+        if not loader.is_alive():
+            loader.run()
+        if not is_loaded.is_set():
+            model.append("event")
+        return sorted(model)
+
+    assert once(testbed, work, (folder / "is_cold").touch) == ["event", "thread"]
+
+
+def test_a_replays_thread_polls_for_longer_if_its_event_waits_for_that(testbed, folder):
+    def work():
+        stop, jobs, done = threading.Event(), [], []
+
+        def serve():
+            while not stop.is_set():
+                done.extend([jobs.pop()] if jobs else [])
+                time.sleep(0.01)
+
+        threading.Thread(target=serve).start()
+        with upwell.unrecorded():
+            time.sleep(1 * (folder / "is_slow").exists())
+        jobs.append("job")
+        while not done:
+            time.sleep(0.01)
+        stop.set()
+        time.sleep(0.1)
+        return done
+
+    assert once(testbed, work, (folder / "is_slow").touch) == ["job"]
+
+
+def test_what_is_kept_under_a_threads_name_serves_one_piece_of_work_at_a_time(testbed, folder):
+    def work():
+        buffers, prepared = collections.defaultdict(list), {}
+
+        def fill(number):
+            with upwell.unrecorded():
+                is_replay = (folder / "is_replay").exists()
+            (buffer := buffers[threading.current_thread().name]).append(number)
+            time.sleep(0.1 if is_replay else 0.3 * (number == 0))
+            return buffer.pop(0), len(buffer)
+
+        def prepare():
+            prepared[threading.current_thread().name] = threading.get_ident()
+
+        def is_own(number):
+            fill(number)
+            return prepared.get(threading.current_thread().name) == threading.get_ident()
+
+        with multiprocessing.pool.ThreadPool(2) as pool, multiprocessing.pool.ThreadPool(2, prepare) as other:
+            return pool.map(fill, range(4), 1), other.map(is_own, range(4), 1)
+
+    assert once(testbed, work, (folder / "is_replay").touch) == ([(number, 0) for number in range(4)], [True] * 4)
+
+
 def test_a_command_is_given_a_folder_that_is_named_after_an_earlier_pid(testbed, folder):
     @upwell.remote
     class Builder:
@@ -1043,6 +1157,24 @@ def test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many(te
 
     (folder / "small").write_bytes(os.urandom(30_000))
     assert upwell.get([is_next_on_tape.remote(count) for count in (600, 1)]) == [False, True]
+
+
+def test_a_task_that_can_have_no_savepoint_keeps_only_so_much_of_a_file_that_it_streams(testbed, folder):
+    @upwell.remote(max_calls=1)
+    def count_kept_megabytes(sink):
+        from upwell._worker.inputs import outside
+
+        sizes, keep = [], outside.keep
+        outside.keep = lambda content: sizes.append(len(content)) or keep(content)
+        threading.Thread(target=time.sleep, args=(60,), daemon=True).start()
+        with (folder / "huge").open("rb") as file:
+            while file.read(32 << 20):
+                upwell.get(sink.add.remote(None))
+        return sum(sizes) >> 20
+
+    with (folder / "huge").open("wb") as file:
+        file.truncate(400 << 20)
+    assert upwell.get(count_kept_megabytes.remote(Sink.remote())) <= 256 + 32
 
 
 def test_a_draw_that_decided_a_change_after_the_last_call_is_drawn_again(testbed, folder):

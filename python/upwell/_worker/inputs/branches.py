@@ -16,7 +16,7 @@ from upwell._native import Recorder
 from upwell._process import process
 from upwell._recording import site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import locks, sites
+from upwell._worker.inputs import locks, sites, thread_names
 
 if TYPE_CHECKING:
     from upwell._native import Branch
@@ -42,6 +42,13 @@ def run_as(branch: Branch | None, function: Callable[..., Any], /, *args: Any, *
         Recorder.enter(outer)
 
 
+def _run_piece(branch: Branch, function: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
+    try:
+        return run_as(branch, function, *args, **keywords)
+    finally:
+        thread_names.give_back()
+
+
 def start(kind: str, *, shares_work: bool = False) -> Branch | None:
     """For a stand-in, whose caller is starting it."""
     return Recorder.start_branch(sites.at(sys._getframe(1).f_back, kind), shares_work)
@@ -53,7 +60,7 @@ def _follow_threads() -> None:
 
     def starting(self: threading.Thread) -> None:
         if not self.name.startswith("upwell") and (branch := start("thread", shares_work=True)):
-            branches[id(self)] = branch
+            branches[id(self)], vars(self)["upwell_step"] = branch, branch.step
             locks.begin(sys._getframe(1))
         try:
             real_start(self)
@@ -75,7 +82,7 @@ def _follow_executors(module: Any) -> None:
         if not (branch := start("work")):
             return real(self, function, *args, **keywords)
         locks.begin(sys._getframe(1))
-        future = real(self, run_as, branch, function, *args, **keywords)
+        future = real(self, _run_piece, branch, function, *args, **keywords)
         future.upwell_rank = branch.id
         return future
 
@@ -88,7 +95,7 @@ def _follow_thread_pools(module: Any) -> None:
 
     def apply_async(self: Any, func: Any, *args: Any, **keywords: Any) -> Any:
         branch = start("work")
-        return real_apply(self, functools.partial(run_as, branch, func) if branch else func, *args, **keywords)
+        return real_apply(self, functools.partial(_run_piece, branch, func) if branch else func, *args, **keywords)
 
     def generate(self: Any, *args: Any) -> Any:
         """The pool's own thread draws on this, so each piece is named by its place."""
@@ -96,7 +103,7 @@ def _follow_thread_pools(module: Any) -> None:
         if not whole:
             return pieces
         return (
-            (job, place, functools.partial(run_as, whole.sibling(site_of(whole.id, place)), function), *rest)
+            (job, place, functools.partial(_run_piece, whole.sibling(site_of(whole.id, place)), function), *rest)
             for job, place, function, *rest in pieces
         )
 

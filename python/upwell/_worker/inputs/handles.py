@@ -207,10 +207,11 @@ class Handle:
             entry: Any
             if is_first_step and (self._is_copy or self._kept == _version(self.descriptor)):
                 entry = len(data)
+            elif is_first_step and self._is_too_large and not large_files.note_read(self._step, len(data)):
+                entry = Summary.of(data)
+                outside.touch_unrecorded()
             else:
                 entry = outside.keep(data, is_file=not self._is_writable)
-                if is_first_step and self._is_too_large:
-                    large_files.note_read(len(data))
             record(self._reads, (position, entry))
         outside.touch(len(data))
         return data

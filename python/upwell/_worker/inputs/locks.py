@@ -10,6 +10,7 @@ import _thread
 import ctypes
 import functools
 import gc
+import itertools
 import os
 import sys
 import time
@@ -39,46 +40,50 @@ _POLLS_S = 1e-5, 1e-3
 
 
 class _Order:
+    """It has no lock of its own, since a finalizer or a signal's handler may wait for the user's at any point here."""
+
     def __init__(self, branch: Branch) -> None:
         self.step, self._branch = branch.step, branch.sibling(_ORDER)
         self.count = 0
-        self._mutex = _thread.RLock()  # A finalizer may take a lock.
-        self._due: bytes | None = None
-        """The branch that came next in an earlier attempt."""
+        self._due: list[bytes | None] = []
+        """The branches that came next in an earlier attempt. None is where that ended."""
 
-    def run(self, branch: Branch, act: Callable[[], Any]) -> Any:
-        name = branch.id.to_bytes(8, "little")
-        is_due = self._await_turn(name)
-        result = act()
-        with self._mutex:
-            self.count += 1
-            if is_due:
-                self._due = None
-            elif self.count <= _MAX_ENTRIES:
-                self._on_tape(Recorder.record, name)
-        return result
-
-    def _await_turn(self, name: bytes) -> bool:
+    def await_turn(self, branch: Branch) -> bool:
         """False once no earlier attempt has come this far."""
         clock, count, poll_s = None, self.count, _POLLS_S[0]
         while True:
-            with self._mutex:
-                self._due = self._due or self._on_tape(Recorder.recall)
-                if self._due in (name, None):
-                    return self._due == name
-                if clock is None or count != self.count:
-                    clock, count = WakingClock(), self.count
-                elif clock.elapsed_s() > _PATIENCE_S:
-                    self._due, self.count = None, _MAX_ENTRIES
-                    self._on_tape(Recorder.discard)
-            time.sleep(poll_s := min(2 * poll_s, _POLLS_S[1]))
+            if not self._due:  # In one native call, so that no other thread comes between.
+                self._on_tape(branch, self._due.extend, map(Recorder.recall, [_ORDER]))
+            if (due := self._due[:1]) == [None]:
+                self._due.clear()
+                return False
+            if due == [_name_of(branch)]:
+                return True
+            if clock is None or count != self.count:
+                clock, count = WakingClock(), self.count
+            elif clock.elapsed_s() > _PATIENCE_S:
+                self._on_tape(branch, Recorder.discard, _ORDER)
+                self._due, self.count = [], _MAX_ENTRIES
+            if due:
+                time.sleep(poll_s := min(2 * poll_s, _POLLS_S[1]))
 
-    def _on_tape(self, use: Any, *entry: Any) -> Any:
-        outer = Recorder.enter(self._branch)
+    def end_turn(self, branch: Branch, *, was_due: bool) -> None:
+        self.count += 1
+        if was_due:
+            del self._due[:1]
+        elif self.count <= _MAX_ENTRIES:
+            self._on_tape(branch, Recorder.record, _ORDER, _name_of(branch))
+
+    def _on_tape(self, own: Branch, use: Any, *args: Any) -> None:
         try:
-            return use(_ORDER, *entry)
+            Recorder.enter(self._branch)
+            use(*args)
         finally:
-            Recorder.enter(outer)
+            Recorder.enter(own)
+
+
+def _name_of(branch: Branch) -> bytes:
+    return branch.id.to_bytes(8, "little")
 
 
 class _Method:
@@ -106,10 +111,19 @@ def _is_users(filename: str) -> bool:
 def _in_order(order: _Order, method: Any, *args: Any, **keywords: Any) -> Any:
     """A try that may fail is left alone."""
     branch = Recorder.branch()
-    may_fail = (args or keywords) and not isinstance(method.__self__, _queue.SimpleQueue)
-    if not branch or branch.step != order.step or may_fail:
+    is_lock = not isinstance(method.__self__, _queue.SimpleQueue)
+    if not branch or branch.step != order.step or (is_lock and (args or keywords)):
         return method(*args, **keywords)
-    return order.run(branch, functools.partial(method, *args, **keywords))
+    was_due, results = order.await_turn(branch), list[Any]()
+    try:
+        # A signal's handler may raise after any call, so the one that takes the lock also notes that it has.
+        results.extend(itertools.starmap(functools.partial(method, **keywords), [args]))
+        order.end_turn(branch, was_due=was_due)
+        return results[0]
+    except BaseException:
+        if results and is_lock:
+            method.__self__.release()
+        raise
 
 
 def begin(frame: FrameType | None) -> None:

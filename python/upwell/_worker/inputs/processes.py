@@ -2,6 +2,8 @@
 
 A replay starts it again, since it may answer by a queue, a pipe or shared memory. But it is given that tape, and so
 reads what it read before and leaves out the changes that it made.
+
+Children that take their work from one queue or counter have no tapes, since a replay may share it out differently.
 """
 
 from __future__ import annotations
@@ -37,10 +39,17 @@ from upwell._worker.inputs import (
 _TAPE = site_of("process")
 _END = b"end of tape"
 """A child may be killed as it writes that."""
+_TOOK_WORK, _TOOK_NONE = b"1", b"0"
+"""The byte before it."""
+_TAKERS = "get", "get_nowait", "pop", "popitem"
+"""Of a manager's queues, lists and dictionaries."""
 
 _running: weakref.WeakKeyDictionary[Any, tuple[Any, io.FileIO]] = weakref.WeakKeyDictionary()
 """By each one's `Popen`, its branch and the file in which it will leave its tape."""
-_is_installed = False
+_children: weakref.WeakSet[Any] = weakref.WeakSet()
+_accompanied: weakref.WeakSet[Any] = weakref.WeakSet()
+"""Each has run beside another."""
+_is_installed = _has_taken_work = False
 
 
 def install() -> None:
@@ -55,6 +64,7 @@ def install() -> None:
 def _forget_parent() -> None:
     Recorder.mount(None)
     _running.clear()
+    _children.clear()
 
 
 def _adapt_processes(module: Any) -> None:
@@ -69,6 +79,9 @@ def _adapt_processes(module: Any) -> None:
         self.run = functools.partial(_run, self, past, path, disks.remade())
         try:
             real(self)
+            if others := [other for other in _children.copy() if other.returncode is None]:
+                _accompanied.update([*others, self._popen])
+            _children.add(self._popen)
         finally:
             del self.run
             if path and self._popen:
@@ -92,22 +105,59 @@ def _watch_ends(module: Any) -> None:
         status = real(self, *args, **keywords)
         if status is not None and (ended := _running.pop(self, None)):
             with ended[1] as file:
-                branches.run_as(ended[0], _log, file.readall())
+                branches.run_as(ended[0], _log, file.readall(), self in _accompanied)
         return status
 
     sites.replace(module.Popen, "poll", poll)
 
 
-def _log(tape: bytes) -> None:
-    if tape.endswith(_END) and Recorder.is_recording():
-        record(_TAPE, outside.keep(tape.removesuffix(_END)))
+def _taking(real: Any) -> Any:
+    def take(*args: Any, **keywords: Any) -> Any:
+        global _has_taken_work
+        _has_taken_work = True
+        return real(*args, **keywords)
+
+    return take
+
+
+def _watch_queues(module: Any) -> None:
+    for kind in module.Queue, module.SimpleQueue:
+        sites.replace(kind, "get", _taking(kind.get))
+
+
+def _watch_values(module: Any) -> None:
+    """One may say which piece of work is next."""
+    value = module.Synchronized.value
+    module.Synchronized.value = value.getter(_taking(value.fget))
+
+
+def _watch_managers(module: Any) -> None:
+    real = module.BaseProxy._callmethod
+
+    def call(self: Any, methodname: str, *args: Any, **keywords: Any) -> Any:
+        global _has_taken_work
+        _has_taken_work |= methodname in _TAKERS
+        return real(self, methodname, *args, **keywords)
+
+    sites.replace(module.BaseProxy, "_callmethod", call)
+
+
+def _log(tape: bytes, has_run_beside_another: bool) -> None:
+    ending = _TOOK_NONE + _END if has_run_beside_another else _END
+    if tape.endswith(ending) and Recorder.is_recording():
+        record(_TAPE, outside.keep(tape[: -len(_TOOK_NONE + _END)]))
         outside.touch(len(tape))
         outside.save()
 
 
 def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> None:
     """In the child. It leaves its tape at `path` if it has changed anything."""
+    global _has_taken_work
     del child.run
+    _has_taken_work = False
+    when_imported("multiprocessing.queues", _watch_queues)
+    when_imported("multiprocessing.sharedctypes", _watch_values)
+    when_imported("multiprocessing.managers", _watch_managers)
     if not _is_installed:  # It was not forked.
         for source in clocks, entropy, files, native_files, databases, commands, responses, http_clients:
             source.install()
@@ -124,4 +174,4 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
         if path and outside.count_saves() > saves and not handles.has_left_a_map and os.getpid() == pid:
             with unrecorded(), contextlib.suppress(OSError), open(path, "wb") as file:
                 made.sync(made.unsynced())
-                file.write(bytes(tape.take()) + _END)
+                file.write(bytes(tape.take()) + (_TOOK_WORK if _has_taken_work else _TOOK_NONE) + _END)

@@ -23,10 +23,8 @@ from upwell._worker.patience import WakingClock
 _UNNAMED = 0
 """An item that was put by something other than the step."""
 _PATIENCE_S = 10.0
-"""A replay that waits this long for its item has gone another way, and from then on takes what there is."""
+"""A replay that waits this long for anything has gone another way, and from then on takes what there is."""
 _POLL_S = 0.001
-_EVENT_PATIENCE_S = 60.0
-"""What set an event the first time may never do so again, as a signal does not."""
 
 _undo: list[Callable[[], None]] = []
 _tasks = 0
@@ -133,27 +131,26 @@ class _Settings:
             settings = event.upwell_settings = _Settings()
         return settings
 
-    def catch_up(self, site: int) -> None:
-        """For a branch that is told that it is set."""
-        branch, count = (it := Recorder.branch()) and it.id, self.count
-        if Recorder.decide(site ^ 1, count != self._known.get(branch or 0, 0)):
-            count = self._known[branch or 0] = replayed(site ^ 2, lambda: count)
+    def catch_up(self, site: int) -> bool:
+        """For a branch that found it set. False unless this task has set it again: an earlier one may have done so."""
+        branch, count = it.id if (it := Recorder.branch()) else 0, self.count
+        if Recorder.decide(site ^ 1, count != self._known.get(branch, 0)):
+            count = self._known[branch] = replayed(site ^ 2, lambda: count)
             clock = WakingClock()
             while self.count < count and not self._has_diverged:
-                self._has_diverged = clock.elapsed_s() > _EVENT_PATIENCE_S
+                self._has_diverged = clock.elapsed_s() > _PATIENCE_S
                 time.sleep(_POLL_S)
+        return 0 < self._known.get(branch, 0) <= self.count
 
 
 def _record_events() -> None:
-    """A replay that is told that something has happened first waits for it to."""
+    """A replay waits for what had happened, and is never told of it if it does not happen again."""
     event, thread = threading.Event, threading.Thread
     real_wait, real_is_set, real_set, real_is_alive = event.wait, event.is_set, event.set, thread.is_alive
 
     def as_before(self: Any, frame: Any, is_set: bool) -> bool:
         site = sites.at(frame, "event", depth=1)
-        if was_set := Recorder.decide(site, is_set):
-            _Settings.of(self).catch_up(site)
-        return was_set
+        return Recorder.decide(site, is_set) and (_Settings.of(self).catch_up(site) or is_set or real_is_set(self))
 
     def set(self: Any) -> None:
         _Settings.of(self).count += 1
@@ -172,9 +169,11 @@ def _record_events() -> None:
         if not _is_recorded(frame):
             return is_alive
         was_alive = Recorder.decide(sites.at(frame, "alive", depth=1), is_alive)
+        if getattr(self, "upwell_step", None) != ((branch := Recorder.branch()) and branch.step):
+            return is_alive  # That depends on what the worker did before.
         if is_alive and not was_alive:
-            self.join(_EVENT_PATIENCE_S)
-        return was_alive
+            self.join(_PATIENCE_S)
+        return was_alive or real_is_alive(self)
 
     for replacement in wait, is_set, set:
         _replace(event, replacement)

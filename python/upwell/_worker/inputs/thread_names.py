@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import sys
 import threading
+import time
 from typing import Any
 
 from upwell._native import Recorder
@@ -11,9 +12,15 @@ from upwell._process import process
 from upwell._recording import replayed, site_of
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import sites
+from upwell._worker.patience import WakingClock
 
 _OF_PIECE = site_of("name of a pool's thread")
 _POOLS = "concurrent.futures.thread", "multiprocessing.pool"
+_PATIENCE_S, _POLL_S = 10.0, 0.001
+
+_told = threading.local()
+_holders: dict[tuple[int, str], tuple[int, bool]] = {}
+"""By pool and name, the thread whose piece has been told that name, and whether it is the thread's own."""
 
 
 def install() -> None:
@@ -48,19 +55,37 @@ def _record_prefix(module: Any) -> None:
 
 
 def _record_name_in_pool() -> None:
-    """A piece of work is told of the thread that it first had."""
+    """A piece of work is told of the thread that it first had, unless each thread was set up for its own work."""
     real: Any = vars(threading.Thread)["name"]
-    told = threading.local()
 
     def name(self: Any) -> Any:
         own, frame = real.fget(self), sys._getframe().f_back
         is_pooled = getattr(getattr(self, "_target", None), "__module__", None) in _POOLS
         if not is_pooled or self.ident != threading.get_ident() or not (branch := Recorder.branch()):
             return own
-        if not frame or not _is_in_task() or not sites.is_by(frame, sites.Author.USER):
+        _, pool, initializer = (*self._args, None, None, None)[:3]
+        if not frame or not _is_in_task() or not sites.is_by(frame, sites.Author.USER) or callable(initializer):
             return own
-        if getattr(told, "question", None) != (question := (branch.step, branch.id, own)):
-            told.question, told.name = question, replayed(_OF_PIECE, lambda: own)
-        return told.name
+        if getattr(_told, "question", None) != (question := (branch.step, branch.id, own)):
+            give_back()
+            _told.question, _told.name = question, replayed(_OF_PIECE, lambda: own)
+            _take((id(pool), _told.name), is_own=_told.name == own)
+        return _told.name
 
     threading.Thread.name = real.getter(name)
+
+
+def _take(key: tuple[int, str], *, is_own: bool) -> None:
+    """What is kept under a thread's name is for one piece at a time. Only in a replay is a name not its own."""
+    holder, clock = (threading.get_ident(), is_own), WakingClock()
+    while (other := _holders.setdefault(key, holder)) != holder:
+        if (is_own and other[1]) or clock.elapsed_s() > _PATIENCE_S:
+            return
+        time.sleep(_POLL_S)
+    _told.key = key
+
+
+def give_back() -> None:
+    """This thread's piece of work is over."""
+    if key := vars(_told).pop("key", None):
+        del _holders[key]

@@ -180,13 +180,12 @@ class Snapshotter:
                     break
             return False
 
-    def _take_if_small(self, max_bytes: int) -> None:
+    def _take_if_small(self, max_bytes: int) -> bool:
         """For a task."""
         run = thread.run
         with unrecorded(), native_reads.unseen():
             is_small = not self.obstacle() and memory.own_bytes() <= max_bytes
-        if run and is_small:
-            self._take_at_once(run)
+        return bool(run and is_small and self._take_at_once(run))
 
     def _take_before_removal(self, path: str, is_move: bool) -> None:
         """If the last image needs a map's file there. The map has been closed by now, or else it travels as memory."""
