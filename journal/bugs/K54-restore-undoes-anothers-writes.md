@@ -23,9 +23,22 @@ And a file of over 64 MB had no such note, though its journal was put back.
 **Cost.** Each write to such a file makes some twenty more system calls, and each other write of that actor one to five. If a library writes by a bare system call, its actor is ended when it dies with such a write
 not yet in an image. Dates can deceive: a write that keeps the length and comes within their grain, or one to a mapped file by a process that has not read it, is still undone. So the copy is still kept.
 
+## A file that is lent
+
+A call closed the file, another process wrote to it, and the actor died before an image had followed. It was ended. A plain actor now takes a savepoint at the first instruction after native code has closed such a file
+(`lender_dies_before_its_image.py`).
+
+That alone made a call that closed its file, opened it again and died write twice, with DuckDB and h5py alike. So the savepoint holds the closed file as one that is shared, and another follows when the actor locks it again, if it
+has been replaced or written to meanwhile. That also cured a call that rotates or removes its database and begins another, which had met its own table. Claims now outlast eight images, since savepoints that fail must not end them.
+
+By hand, both libraries were exact through twenty kills each at random moments of calls that close and reopen. Such a call took 0.72 s and not 0.27, on a crowded machine.
+
 ## Still open
 
-The other process's writes stay, but the actor is ended: `lender_dies_before_its_image.py`. If it still held the lock, nothing can be right. Its library's memory describes the file without those writes, so to go on
-with the file would damage it, and only the library could merge the two.
+The other process's writes stay, but the actor is ended, in these cases.
 
-If it had let go, and died before an image could follow, a replay on a private copy would serve. That was not tried: DuckDB removes its journal by name as it closes, which would by then be the other's.
+- It still held the lock. Then nothing can be right. Its library's memory describes the file without those writes, so to go on with the file would damage it, and only the library could merge the two.
+- It died while that savepoint was being taken, or could have none, as with threads or a file of over 64 MB.
+- Its library had unlocked the file and kept it open: `lender_unlocks_and_dies.py`. A savepoint at the unlocking was tried, and the actor was still ended. No image in the middle of a call holds a file that is written and not locked.
+
+A replay on a private copy was not tried: DuckDB removes its journal by name as it closes, which would by then be the other's.

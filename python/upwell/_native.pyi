@@ -395,6 +395,10 @@ class Noise:
         """The main thread calls it between two bytecodes, when native code has updated a file and closed one."""
 
     @staticmethod
+    def set_holds_lock(holds: bool) -> None:
+        """While it does, the listener for updates hears of each file that native code closes or locks."""
+
+    @staticmethod
     def set_ignored(is_ignored: bool) -> bool:
         """For this thread's native draws. Returns whether they were ignored before."""
 

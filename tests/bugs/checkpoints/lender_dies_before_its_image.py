@@ -1,6 +1,8 @@
-# Bug K54: open.
-"""A call closes its locked file, another process adds a row, and the actor dies before it has had another image. The
-row stays, but the actor is ended. It should come back."""
+# Bug K54: fixed.
+"""A call closes its locked file, another process adds a row, and the actor dies. It was ended. It should come back, and
+if it dies again when it has taken the file back and written to it, that row should be there once."""
+
+import fcntl
 
 from harness import *
 from _tools import *
@@ -9,21 +11,33 @@ from _locked import Table, add_row
 
 @ray.remote
 class Lender(Table):
-    def close(self):
+    def append(self):
+        self.library.write(self.file, b"x", 1)
+
+    def lend(self):
         self.library.close(self.file)
-        if self.library.symlink(b"%d" % os.getpid(), self.path + b".stalled") == 0:
+        self.stall(b".lent")
+        self.file = self.library.open(self.path, os.O_RDWR | os.O_APPEND)
+        self.library.flock(self.file, fcntl.LOCK_EX)
+        self.library.write(self.file, b"z", 1)
+        self.stall(b".written")
+
+    def stall(self, suffix):
+        if self.library.symlink(b"%d" % os.getpid(), self.path + suffix) == 0:
             self.library.sleep(60)
 
 
 def main():
     start()
     lender = Lender.remote(path := Path(DIR, "table"))
-    get(lender.insert.remote())
-    closed = lender.close.remote()
-    until(lambda: os.path.lexists(f"{path}.stalled"))
+    get(lender.append.remote())
+    lent = lender.lend.remote()
+    until(lambda: os.path.lexists(f"{path}.lent"))
     add_row(path)
-    os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
-    return differs([answer(closed), path.read_text()], [None, "xy"])
+    os.kill(int(os.readlink(f"{path}.lent")), signal.SIGKILL)
+    if until(lambda: os.path.lexists(f"{path}.written"), 15):
+        os.kill(int(os.readlink(f"{path}.written")), signal.SIGKILL)
+    return differs([answer(lent), path.read_text()], [None, "xyz"])
 
 
 run(main)

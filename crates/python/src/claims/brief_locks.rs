@@ -9,6 +9,7 @@ use std::{arch::naked_asm, process, ptr};
 
 use super::detours::{divert, path_of};
 use super::{CLAIMANT_PID, with_locked};
+use crate::noise::writes;
 
 const MAX_NOTED: usize = 64;
 
@@ -65,6 +66,9 @@ extern "C" fn handle<const CALL: c_long>(descriptor: i32, command: i32, argument
     };
     if outcome == 0 && is_exclusive() && CLAIMANT_PID.load(Relaxed) == process::id() {
         note(descriptor, CALL == libc::SYS_flock, caller);
+        if writes::holds_lock() {
+            writes::handle_close();
+        }
     }
     outcome
 }

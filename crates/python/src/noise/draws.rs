@@ -96,7 +96,9 @@ pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller
         Function::Open if counts() => handle_open(arguments[0], arguments[1] as c_int),
         Function::OpenAt if counts() => handle_open(arguments[1], arguments[2] as c_int),
         Function::OpenStream if counts() => handle_open(arguments[0], flags_of_mode(arguments[1])),
-        Function::Close if writes::has_updated() && counts() => return writes::handle_close(),
+        Function::Close if (writes::has_updated() || writes::holds_lock()) && counts() => {
+            return writes::handle_close();
+        }
         Function::Generator => MADE_NOISE,
         _ => return,
     };

@@ -4,7 +4,7 @@ mod addresses;
 mod draws;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
-mod writes;
+pub mod writes;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -95,6 +95,11 @@ impl Noise {
     #[staticmethod]
     fn after_updates(listener: Py<PyAny>) {
         writes::AFTER_CLOSE.get_or_init(|| listener);
+    }
+
+    #[staticmethod]
+    fn set_holds_lock(holds: bool) {
+        writes::set_holds_lock(holds);
     }
 
     #[staticmethod]

@@ -43,6 +43,8 @@ static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 
 /// This process, if its task has updated a file. A fork has no step to save.
 static UPDATER_PID: AtomicU32 = AtomicU32::new(0);
+/// This process, if its actor keeps a file locked or has lent it. Any close, or any new lock, may change that.
+static HOLDER_PID: AtomicU32 = AtomicU32::new(0);
 pub static AFTER_CLOSE: OnceLock<Py<PyAny>> = OnceLock::new();
 /// The main thread has been asked to call that, and has yet to.
 static IS_ASKED: AtomicBool = AtomicBool::new(false);
@@ -112,6 +114,15 @@ pub fn has_updated() -> bool {
     updater != 0 && updater == process::id()
 }
 
+pub fn set_holds_lock(holds: bool) {
+    HOLDER_PID.store(if holds { process::id() } else { 0 }, Relaxed);
+}
+
+pub fn holds_lock() -> bool {
+    let holder = HOLDER_PID.load(Relaxed);
+    holder != 0 && holder == process::id()
+}
+
 pub fn forget() {
     UPDATER_PID.store(0, Relaxed);
     with_files(|files| files.iter_mut().for_each(|it| it.change = it.change.filter(|it| *it == Change::Update)));
@@ -122,7 +133,8 @@ pub fn handle_close() {
     extern "C" fn call(_: *mut c_void) -> c_int {
         IS_ASKED.store(false, Relaxed);
         Python::attach(|py| {
-            let outcome = AFTER_CLOSE.get().filter(|_| super::is_noted()).map(|it| it.call0(py)).transpose();
+            let outcome =
+                AFTER_CLOSE.get().filter(|_| holds_lock() || super::is_noted()).map(|it| it.call0(py)).transpose();
             outcome.map_or_else(|error| (error.restore(py), -1).1, |_| 0)
         })
     }

@@ -10,6 +10,7 @@ A lock dies with its holder, so such a file has a *claim*, which accounts for ea
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import fcntl
 import io
@@ -24,7 +25,7 @@ import time
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
-from upwell._native import birth_ns, claim_file, has_only_changes_of, keep_claims
+from upwell._native import Noise, birth_ns, claim_file, has_only_changes_of, keep_claims
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import disks, handles, maps, native_reads, outside
@@ -39,6 +40,7 @@ _JOURNALS = ".wal", "-wal", "-shm", "-journal"
 _LOCK = re.compile(rb"^lock:\s+\d+: (FLOCK|POSIX|OFDLCK)\s+\w+\s+(READ|WRITE) \S+ \S+ (\d+) (\d+|EOF)$", re.MULTILINE)
 _LOCK_TICK_S = 0.02
 _QUIET_TICKS = 250
+_CLAIMED_IMAGES = 8
 _CLOCK_OF_FILES = 5
 """CLOCK_REALTIME_COARSE."""
 _BEGINNINGS = site_of("locked files")
@@ -65,6 +67,22 @@ class Lock(NamedTuple):
         except (BlockingIOError, PermissionError):
             return False
         return True
+
+
+class Identity(NamedTuple):
+    inode: int
+    born_ns: int | None
+    """A later file may be given the same inode."""
+
+    @staticmethod
+    def of(path: str) -> Identity | None:
+        with contextlib.suppress(OSError):
+            descriptor = os.open(path, os.O_PATH)  # To close any other kind would give up the process's locks.
+            try:
+                return Identity(os.fstat(descriptor).st_ino, birth_ns(descriptor))
+            finally:
+                os.close(descriptor)
+        return None
 
 
 class File(NamedTuple):
@@ -196,6 +214,11 @@ class LockedFiles:
         self.also_claimed: list[str] = []
         self._held: dict[str, File] = {}
         """Those of them that it still had locked, when that was last asked."""
+        self.released: dict[str, bytes] = {}
+        """The others, each with its kind of lock. The next image holds them as shared files."""
+        self.lent: dict[str, tuple[int, Identity | None]] = {}
+        """Those that the last savepoint holds so, each with its tenure and its identity."""
+        self._claimed: collections.deque[list[str]] = collections.deque(maxlen=_CLAIMED_IMAGES)
         self._descriptors = 0
         self._awaits_image = False
 
@@ -207,15 +230,29 @@ class LockedFiles:
         with unrecorded(), native_reads.unseen():
             if not (doubtful := {it.path for it in self._held.values() if not it.is_still_locked()}):
                 return False
-            self._held = {it.path: it for it in _claimable(_find()) if it.path in self._held}
+            before, self._held = self._held, {it.path: it for it in _claimable(_find()) if it.path in self._held}
+        self.released |= {path: before[path].locks[0].kind for path in doubtful - self._held.keys()}
         return not doubtful <= self._held.keys()
 
+    def has_taken_back(self) -> bool:
+        """A file that has been replaced, or written to by another, so that the last savepoint could not put it back."""
+        with unrecorded(), native_reads.unseen():
+            used = {
+                path
+                for path, (tenure, identity) in self.lent.items()
+                if Identity.of(path) != identity or not has_only_changes_of(path, tenure)
+            }
+            return bool(used) and any(it.path in used and it.is_carried for it in _claimable(_find()))
+
     def _claim(self, files: list[File]) -> None:
-        """The last image's stay claimed, since the next may not be kept."""
-        keep_claims([*self._tenures, *self.also_claimed, *(it.path for it in files)])
+        """Those of earlier images stay claimed, since the later ones may not have been kept."""
+        self._claimed.append([*self.also_claimed, *(it.path for it in files)])
+        keep_claims(list(dict.fromkeys(path for paths in reversed(self._claimed) for path in paths)))
         self._held = {} if is_debugging() else {it.path: it for it in _claimable(files)}
         self._tenures = {path: claim_file(path, is_mapped=hide_map(it)) for path, it in self._held.items()}
         _once_locked.update(self._held)
+        may_lend = not process.is_script and any(it.is_carried for it in self._held.values())
+        Noise.set_holds_lock(may_lend or bool(self.lent))
 
     def has_others(self, *, is_thorough: bool = False) -> bool:
         """Whether those that are being written are not the last image's."""

@@ -21,8 +21,7 @@ from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._worker.inputs import handles, maps, native_reads
 from upwell._worker.snapshots import locked_files
-from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, is_database
-from upwell._worker.snapshots.substitutes import Identity
+from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, Identity, is_database
 
 _IN_MEMORY = "/memfd:"
 _MAX_REMOVED_BYTES = 1 << 30

@@ -17,7 +17,7 @@ from typing import NamedTuple
 from upwell._native import birth_ns, claim_file, has_only_changes_of, take_brief_locks
 from upwell._process import process, thread
 from upwell._worker.snapshots import locked_files
-from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, File, Lock, LockedFiles
+from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, File, Identity, Lock, LockedFiles
 
 _MAX_CLOSED_FILES = 4
 _PATIENCE_S = 1.0
@@ -31,6 +31,7 @@ class _Copy(NamedTuple):
     status: os.stat_result
     contents: mmap.mmap
     tenure: int
+    identity: Identity | None
     is_mapped: bool
     journals: set[str]
     """Those that it had. An unanswered call may have begun another."""
@@ -38,9 +39,11 @@ class _Copy(NamedTuple):
     """The kinds by which its library keeps others out."""
 
     def is_own(self) -> bool:
-        with contextlib.suppress(OSError):
-            return os.stat(self.path).st_ino == self.status.st_ino and has_only_changes_of(self.path, self.tenure)
-        return False
+        return (
+            bool(self.identity)
+            and Identity.of(self.path) == self.identity
+            and has_only_changes_of(self.path, self.tenure)
+        )
 
     def is_written(self) -> bool:
         """A table of locks changes at every read."""
@@ -62,6 +65,7 @@ class SharedFiles:
 
     def before_snapshot(self) -> list[int]:
         actor, self._groups = process.actor, []
+        lent = {*self._locked.released, *self._locked.lent} if actor and thread.run and not actor.is_replying else set()
         if actor and actor.background is None and not locked_files.is_debugging():
             self._is_watching |= actor.is_replying  # So it does after a library has read a file.
             if self._is_watching:
@@ -69,10 +73,15 @@ class SharedFiles:
                 groups = [*map(_copy_open, _shared_groups(held)), *self._copy_closed()]
                 self._groups = [group for group in groups if group and all(it.is_own() for it in group)]
         self._locked.also_claimed = [it.path for group in self._groups for it in group]
+        self._locked.lent = {
+            it.path: (it.tenure, it.identity) for group in self._groups for it in group if it.path in lent
+        }
         self._last_image_ns = time.time_ns()
         return []
 
     def _copy_closed(self) -> list[list[_Copy]]:
+        self._closed |= self._locked.released
+        self._locked.released = {}
         for path, is_flock in take_brief_locks():
             self._closed.pop(path, None)
             self._closed[path] = b"FLOCK" if is_flock else b"POSIX"
@@ -95,7 +104,8 @@ class SharedFiles:
             return None
         os.fdatasync(descriptor)
         tenure, status = claim_file(path), os.fstat(descriptor)
-        return _Copy(path, status, locked_files.contents_of(descriptor, status.st_size), tenure, False, set(), [kind])
+        contents = locked_files.contents_of(descriptor, status.st_size)
+        return _Copy(path, status, contents, tenure, Identity.of(path), False, set(), [kind])
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         groups, self._groups = self._groups, []
@@ -153,7 +163,9 @@ def _copy_open(group: list[File]) -> list[_Copy]:
         tenure = claim_file(path, is_mapped=(is_mapped := locked_files.hide_map(file)))
         file = file._replace(status=os.fstat(file.descriptor))
         contents, kinds = locked_files.read(file), sorted(set(locks[path]))
-        copies.append(_Copy(path, file.status, contents, tenure, is_mapped, _journals_of(path), kinds))
+        copies.append(
+            _Copy(path, file.status, contents, tenure, Identity.of(path), is_mapped, _journals_of(path), kinds)
+        )
     return copies
 
 

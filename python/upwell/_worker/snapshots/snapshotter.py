@@ -36,6 +36,8 @@ from upwell._worker.snapshots.shared_files import SharedFiles
 from upwell._worker.snapshots.writing import Declined, Header, Writing
 
 if TYPE_CHECKING:
+    from types import FrameType
+
     from upwell._native import Checkpoint, Holdings, ImageWriter, Resumed, Run, Session
 
 _FIRST_BETWEEN_CALLS_S = 2.0
@@ -233,13 +235,29 @@ class Snapshotter:
     def _consider_update(self) -> None:
         """A task may go on for long with no output. These savepoints take half of its time at most."""
         run = thread.run
-        if run is None or not _is_task_or_script():
+        if run is None:
             return
+        if not _is_task_or_script():
+            return self._consider_release(run, sys._getframe().f_back)
         if self._update is None or self._update[0] != run.id:
             is_long = self._step is not None and self._step[0] == run.id
             self._update = run.id, time.monotonic() + (0 if is_long else _FIRST_AFTER_UPDATE_S)
         if time.monotonic() >= self._update[1]:
             moments.at_next(sys._getframe().f_back, lambda: self._take_after_update(run))
+
+    def _consider_release(self, run: Run, frame: FrameType | None) -> None:
+        """An actor's last image could not go on with a file that others may write to from now on, or have."""
+
+        def take() -> None:
+            if thread.run is run:
+                self._take_for_noise()
+                Recorder.save()
+
+        if self._is_capturing or (process.actor and process.actor.background):
+            return
+        if self.locked_files.has_let_go() or self.locked_files.has_taken_back():
+            Noise.note()  # If there is no savepoint, an image goes with the reply.
+            moments.at_next(frame, take)
 
     def _take_after_update(self, run: Run) -> None:
         if thread.run is run:

@@ -14,31 +14,14 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from upwell._native import birth_ns
 from upwell._process import attached, thread
 from upwell._recording import unrecorded
 from upwell._worker.inputs import disks, handles, native_reads
-from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES
+from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, Identity
 
 _MISSING = "missing input"
 _MAX_SEARCHED_NAMES = 100_000
 _RECHECK_S = 1.0
-
-
-class Identity(NamedTuple):
-    inode: int
-    born_ns: int | None
-    """A later file may be given the same inode."""
-
-    @staticmethod
-    def of(path: str) -> Identity | None:
-        with contextlib.suppress(OSError):
-            descriptor = os.open(path, os.O_PATH)  # To close any other kind would give up the process's locks.
-            try:
-                return Identity(os.fstat(descriptor).st_ino, birth_ns(descriptor))
-            finally:
-                os.close(descriptor)
-        return None
 
 
 class Wanted(NamedTuple):
