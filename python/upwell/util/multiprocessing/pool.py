@@ -40,7 +40,7 @@ class PoolActor:
         if setup:
             initializer, initargs = get(setup[0])
             scopes.settle(initializer)(*initargs)
-            scopes.forget_arrivals()
+        scopes.await_chunk()
 
     def __getstate__(self) -> dict[str, Any]:
         if self._is_set_up:
@@ -57,7 +57,7 @@ class PoolActor:
                 outcomes.append(func(*args, **kwargs))
             except Exception as error:
                 outcomes.append(PoolTaskError(error, user_traceback(error)))
-        scopes.forget_arrivals()
+        scopes.await_chunk()
         return outcomes
 
 

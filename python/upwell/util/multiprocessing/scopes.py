@@ -11,7 +11,8 @@ import functools
 import threading
 import types
 import weakref
-from typing import Any
+from copy import deepcopy
+from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
@@ -34,6 +35,16 @@ class _Arrivals(threading.local):
         self.functions: list[types.FunctionType] = []
         self.names: list[tuple[Any, str, Any]] = []
         """Each with its module's globals or its class, and its value."""
+        self.is_for_chunk = False
+        """Otherwise the user's own code is loading something."""
+
+
+class _Look(NamedTuple):
+    """At a value that has just arrived."""
+
+    digest: bytes | None
+    parts: dict[int, Any]
+    """By ID, the objects in it that have an identity, in the order of its pickle."""
 
 
 class _Scopes:
@@ -43,35 +54,82 @@ class _Scopes:
         """Of each module that has come by value, by its name and its file."""
         self.classes: dict[type, int] = {}
         self.arrivals = _Arrivals()
-        self._functions: dict[tuple[types.CodeType, str], tuple[bytes | None, types.FunctionType]] = {}
-        """The first copy of each that has a name in its module, and its digest as it came."""
-        self._digests: dict[tuple[int, str], bytes | None] = {}
-        """Of the value with which each name last came."""
+        self._functions: dict[tuple[types.CodeType, str], types.FunctionType] = {}
+        """The first copy of each that has a name in its module."""
+        self._origins: dict[Any, tuple[bytes | None, int]] = {}
+        """For each of those and each name, the digest with which it came, and the number of that chunk."""
+        self._chunk = 0
+        self._firsts: dict[Any, _Look] = {}
+        """If there is an initialiser, at the value with which each name first came."""
 
     def settle(self, mapped: Any) -> Any:
-        functions = [(it, self._digest(it)) for it in self.arrivals.functions]
+        self.arrivals.is_for_chunk = False
+        self._chunk += 1
+        functions = {(it.__code__, it.__qualname__): it for it in self.arrivals.functions}
         names = {(id(owner), name): (owner, value) for owner, name, value in self.arrivals.names}
-        digests = {key: self._digest(value) for key, (_, value) in names.items() if self._may_replace(value)}
-        originals = {id(it): self._original_of(it, its_digest) for it, its_digest in functions}
-        for key, its_digest in digests.items():
+        values: dict[Any, Any] = {key: value for key, (_, value) in names.items() if self._may_replace(value)}
+        looks = {key: self._look_at(value) for key, value in (values | functions).items()}
+        origins = {key: self._origin_of(key, look.digest) for key, look in looks.items()}
+        if self.follows_driver and self._would_split(mapped, looks, origins):
+            self._origins.clear()
+            origins = {key: (look.digest, self._chunk) for key, look in looks.items()}
+        news = {key for key, (_, chunk) in origins.items() if chunk == self._chunk}
+        if not self.follows_driver:
+            self._rejoin(names, {key: (it, looks[key]) for key, it in functions.items() if key in news})
+        self._functions.update({key: it for key, it in functions.items() if key in news})
+        originals = {id(it): self._original_of(it) for it in functions.values()}
+        for key in values:
             (owner, value), name = names[key], key[1]
-            if self._digests.get(key, its_digest) != its_digest or its_digest is None:
-                value = originals.get(id(value), value)
-                owner.update({name: value}) if type(owner) is dict else _fill_class(owner, ({name: value}, {}))
-            self._digests[key] = its_digest
+            if key in news and (self.follows_driver or key in self._origins):
+                _assign(owner, name, originals.get(id(value), value))
+        self._origins.update(origins)
         self.arrivals.__init__()  # type: ignore[misc]
         return originals.get(id(mapped), mapped)
+
+    def forget(self, cls: type) -> None:
+        self._origins = {key: it for key, it in self._origins.items() if key[0] != id(cls)}
+
+    def _origin_of(self, key: Any, its_digest: bytes | None) -> tuple[bytes | None, int]:
+        known = self._origins.get(key)
+        return known if known and its_digest is not None and known[0] == its_digest else (its_digest, self._chunk)
+
+    def _would_split(self, mapped: Any, looks: dict[Any, _Look], origins: dict[Any, tuple[Any, int]]) -> bool:
+        """Whether values from different chunks would have a copy each of what is one object, such as a sentinel."""
+        chunks = dict.fromkeys(self._look_at(mapped, skips_named=True).parts, self._chunk)
+        pairs = ((part, origins[key][1]) for key, look in looks.items() for part in look.parts)
+        return any(chunks.setdefault(part, chunk) != chunk for part, chunk in pairs)
+
+    def _rejoin(self, names: dict[Any, tuple[Any, Any]], functions: dict[Any, tuple[Any, _Look]]) -> None:
+        """Has what is new refer to the objects that are here already, since what an initialiser has set must stay."""
+        if not functions and names.keys() <= self._firsts.keys():
+            return
+        looks = {key: self._look_at(value) for key, (_, value) in names.items()}
+        new = {key: look for key, look in looks.items() if key not in self._firsts}
+        own: dict[int, Any] = {}
+        for key, look in looks.items():
+            if key not in new and self._firsts[key].digest == look.digest:
+                own.update(zip(look.parts, self._firsts[key].parts.values(), strict=False))
+        if any(own.keys() & look.parts.keys() for look in [*new.values(), *(look for _, look in functions.values())]):
+            for key in new:
+                (owner, value), name = names[key], key[1]
+                with contextlib.suppress(Exception):
+                    if (owner if type(owner) is dict else vars(owner))[name] is value:
+                        _assign(owner, name, deepcopy(value, own))
+            for function, _ in functions.values():
+                for name in "__defaults__", "__kwdefaults__":
+                    with contextlib.suppress(Exception):
+                        setattr(function, name, deepcopy(getattr(function, name), own))
+        for key, look in new.items():
+            self._firsts[key] = look._replace(parts={at: own.get(at, it) for at, it in look.parts.items()})
 
     def _may_replace(self, value: Any) -> bool:
         """A function of the module itself is code, and not state. A notebook may have defined it anew."""
         return self.follows_driver or (_has_name(value) and not value.__closure__)
 
-    def _original_of(self, copy: Any, its_digest: bytes | None) -> Any:
+    def _original_of(self, copy: Any) -> Any:
         """The copy may be called too, so it is given the same state."""
-        key = copy.__code__, copy.__qualname__
-        known_digest, original = self._functions.get(key, (None, copy))
-        if its_digest is None or its_digest != known_digest or original.__globals__ is not copy.__globals__:
-            self._functions[key] = its_digest, copy
+        original = self._functions[copy.__code__, copy.__qualname__]
+        if original is copy or original.__globals__ is not copy.__globals__:
             return copy
         copy.__defaults__, copy.__kwdefaults__ = original.__defaults__, original.__kwdefaults__
         copy.__dict__ = original.__dict__
@@ -80,22 +138,39 @@ class _Scopes:
                 cell.cell_contents = its_original.cell_contents
         return original
 
-    def _digest(self, value: Any) -> bytes | None:
+    def _look_at(self, value: Any, *, skips_named: bool = False) -> _Look:
         with contextlib.suppress(Exception):
-            return digest(_OwnPartPickler(self.classes).payload(value))
-        return None
+            pickler = _OwnPartPickler(self.classes, skips_named)
+            its_digest, memo = digest(pickler.payload(value)), sorted(pickler.memo.copy().values())
+            return _Look(its_digest, {id(it): it for _, it in memo if self._has_identity(it)})
+        return _Look(None, {})
+
+    def _has_identity(self, value: Any) -> bool:
+        kind: Any = type(value)
+        if kind.__hash__ not in (None, object.__hash__):
+            return kind in self.classes
+        return not issubclass(kind, type | types.ModuleType | types.FunctionType)
+
+
+def _assign(owner: Any, name: str, value: Any) -> None:
+    if type(owner) is dict:
+        owner[name] = value
+    elif name not in vars(owner) or vars(owner)[name] is not value:
+        _fill_class(owner, ({name: value}, {}))
 
 
 class _OwnPartPickler(Pickler):
     """Leaves out globals and classes' attributes, which this process may have changed. Its pickles are only hashed."""
 
-    def __init__(self, classes: dict[type, int]) -> None:
+    def __init__(self, classes: dict[type, int], skips_named: bool) -> None:
         super().__init__()
-        self._classes = classes
+        self._classes, self._skips_named = classes, skips_named
 
     def reducer_override(self, obj: Any) -> Any:
         if isinstance(obj, type) and obj in self._classes:
             return int, (self._classes[obj],)
+        if self._skips_named and _has_name(obj):
+            return int, ()
         reduced = super().reducer_override(obj)
         if type(obj) is not types.FunctionType or reduced is NotImplemented:
             return reduced
@@ -122,10 +197,16 @@ def settle(mapped: Any = None) -> Any:
     return own.settle(mapped) if (own := _own()) else mapped
 
 
-def forget_arrivals() -> None:
+def await_chunk() -> None:
     """After it. What it has unpickled itself it may have changed since."""
     if own := _own():
         own.arrivals.__init__()  # type: ignore[misc]
+        own.arrivals.is_for_chunk = True
+
+
+def _sharing() -> _Scopes | None:
+    """What the user's code loads keeps the globals with which it was pickled, unless an initialiser has set them."""
+    return own if (own := _own()) and (own.arrivals.is_for_chunk or not own.follows_driver) else None
 
 
 def _own() -> _Scopes | None:
@@ -134,14 +215,14 @@ def _own() -> _Scopes | None:
 
 @functools.wraps(_make_function)
 def _make_in_scope(code: types.CodeType, scope: dict[str, Any], *rest: Any) -> Any:
-    key, own = (scope.get("__name__"), scope.get("__file__")), _own()
+    key, own = (scope.get("__name__"), scope.get("__file__")), _sharing()
     return _make_function(code, own.globals.setdefault(key, scope) if own and key[0] else scope, *rest)
 
 
 @functools.wraps(_fill_function)
 def _fill_function_in_scope(function: types.FunctionType, state: tuple[dict[str, Any], dict[str, Any]]) -> None:
     scope, (attributes, slots) = function.__globals__, state
-    if not (own := _own()) or own.globals.get((scope.get("__name__"), scope.get("__file__"))) is not scope:
+    if not (own := _sharing()) or own.globals.get((scope.get("__name__"), scope.get("__file__"))) is not scope:
         _fill_function(function, state)
         return
     values = slots["__globals__"]
@@ -153,7 +234,9 @@ def _fill_function_in_scope(function: types.FunctionType, state: tuple[dict[str,
 
 @functools.wraps(_fill_class)
 def _fill_class_once(cls: type, state: Any) -> Any:
-    if own := _own():
+    if (own := _own()) and not _sharing():
+        own.forget(cls)
+    elif own:
         own.arrivals.names += [(cls, name, it) for name, it in state[0].items() if name != "_abc_impl"]
         if cls in own.classes:
             return cls
