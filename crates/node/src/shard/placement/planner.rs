@@ -150,7 +150,8 @@ impl Planner {
             let is_behind = || self.first_stuck.is_some_and(|first| first < group);
             if self.is_stuck(cx.now, group) && (is_behind() || fits_afresh(spec, &layout, &rooms)) {
                 ledger.commit(cx, Record::Group(group, Decision::Yield));
-            } else if holds_bundles {
+            } else if holds_bundles && was_whole {
+                // One that has given room back has met no failure, so its other bundles' work must not be ended.
                 broken.insert(group, self.broken.get(&group).copied().unwrap_or(cx.now));
             }
         }
