@@ -16,3 +16,5 @@ and a key, and a worker knew only its node's socket. A node now gives its worker
 Tests: `command_in_a_job_misses_its_cluster.py`, in the same folder.
 
 Only the script had the variable, so what a job's tasks and actors started still left the cluster. They now have it too: `subprocess_of_a_jobs_task_leaves_cluster.py`.
+
+A child that is given a cleared environment finds its cluster as it would from a shell. That is meant: the variable is the only thing that names the job's cluster, and to remove it is how a program starts one that must not join.
