@@ -214,6 +214,21 @@ ENDINGS = {
         os.system("kill $PPID")
         time.sleep(600)
     """,
+    "child's SIGTERM, passed on": """
+        def pass_on(number, _frame):
+            print("tidied", flush=True)
+            signal.signal(number, signal.SIG_DFL)
+            os.kill(os.getpid(), number)
+
+        signal.signal(signal.SIGTERM, pass_on)
+        subprocess.Popen("kill $PPID; sleep 1", shell=True)
+        time.sleep(600)
+    """,
+    "own SIGTERM, after a handler": """
+        signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))
+        os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(600)
+    """,
     "child's SIGINT": """
         try:
             os.posix_spawnp("sh", ["sh", "-c", "kill -INT $PPID"], os.environ)
@@ -232,6 +247,24 @@ ENDINGS = {
             with contextlib.suppress(OSError):
                 os.close(descriptor)
         print(os.path.exists(f"/proc/self/fd/{reading}"))
+    """,
+    "dup2": """
+        for descriptor in range(3, 21):
+            os.dup2(1, descriptor)
+        print(upwell.get(square.remote(3)), flush=True)
+        os.system("echo to the third >&3")
+    """,
+    "loop of dup2": """
+        nothing = os.open(os.devnull, os.O_RDWR)
+        for descriptor in range(3, 256):
+            os.dup2(nothing, descriptor)
+        print("alive")
+    """,
+    "loop of fdopen": """
+        for descriptor in range(3, 256):
+            with contextlib.suppress(OSError):
+                os.fdopen(descriptor).close()
+        print("alive")
     """,
     "shutdown": "upwell.init()\nupwell.shutdown()\nprint(upwell.is_initialized())",
 }
@@ -258,11 +291,13 @@ def test_a_job_that_passes_on_a_sigterm_from_outside_is_recovered(shared_cluster
         signal.signal(signal.SIGTERM, pass_on)
         libc = ctypes.CDLL(None)
         if libc.mkdir({bytes(tmp_path / "ran")!r}, 0o700) == 0:
-            libc.kill(libc.getpid(), signal.SIGTERM)
+            libc.mkdir(b"%s/%d" % ({bytes(tmp_path / "ran")!r}, libc.getpid()), 0o700)
             time.sleep(600)
         print("done")
     """
-    assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == "done\n"
+    job = shared_cluster.command("submit", write(tmp_path / "job.py", source)).strip()
+    os.kill(int(until(lambda: next(tmp_path.glob("ran/*"), None)).name), signal.SIGTERM)
+    assert shared_cluster.command("wait", job) == "done\n"
 
 
 def test_a_job_that_closes_all_descriptors_keeps_its_cluster(shared_cluster, tmp_path):

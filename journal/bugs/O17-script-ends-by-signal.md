@@ -32,8 +32,21 @@ Tests: four more cases of the same test.
 Twenty-nine more endings were then compared with those under `python`. A child's SIGINT ended the script, and now raises `KeyboardInterrupt`. A signal whose handler the script had put back had lost its trap. And a child
 that signalled and exited was often gone before the trap could ask whose it was, so the trap now also looks at which child the interrupted call has just reaped. Tests: two more cases of the same test.
 
+**A signal that a handler passed on** was always taken for a kill from outside, since Python is not told the sender. So was one that a script sent itself if it had ever had a handler for it.
+A native handler now stands in front of Python's, and notes whether a stranger has asked the script to end. Until one has, what the script sends itself is its own doing.
+
+**`os.dup2` and `os.fdopen`** reached the engine's descriptors, which began at 3. A worker now has those from 40 on, also once it has been restored (`_descriptors.py`). `os.fdopen` finds them closed, and `os.dup2` from
+`/dev/null` passes over them. Any other `os.dup2` onto one raises `EBADF`.
+
+Tests: five more cases of the same test. That of a SIGTERM from outside had the script send it by C's `kill`, and now sends it from outside. Cost: some 80 system calls as a worker starts, and as many for each of a script's snapshots.
+
 ## Still open
 
-A signal is taken for a kill from outside if its sender has gone otherwise, as a grandchild may have: `submit_reruns_script_that_a_gone_process_signals.py`. The kernel tells only its PID and its user, which
-are all that it tells of an operator's `pkill` too, and after that the script must be recovered. So is one that a Python handler passes on, since that is not told even the PID.
-A script that closes the engine's descriptors by `os.dup2` or `os.fdopen` still crashes. No fix for that has been tried.
+A signal is taken for a kill from outside if its sender has gone, as a grandchild may have: `submit_reruns_script_that_a_gone_process_signals.py`. The kernel tells only its PID and its user, which
+are all that it tells of an operator's `pkill` too, and after that the script must be recovered. So the script would need a list of all its descendants, past ones too. Two sources were tried in a small program, as an ordinary user:
+
+- The kernel's process connector refused, with `EPERM`, in a PID namespace.
+- `perf_event_open` did name the sender. But it needs a ring for each core, since one for all is refused. An image cannot hold those, containers commonly forbid the call, and a service's filter of system calls may
+  answer it by killing the process. That would put every script at risk, so it was not built in.
+
+Native code, or `open` given a bare number, can still close the engine's descriptors.

@@ -874,6 +874,12 @@ class Spooler:
         """The script has taken away its handler, and with it the trap."""
 
     @staticmethod
+    def note_handler(signal: int) -> None:
+        """Python has set one. From now on it is noted who sends that signal."""
+    @staticmethod
+    def has_heard_stranger() -> bool:
+        """Whether a handler has been given a request to end from outside the job."""
+    @staticmethod
     def has_default_action(signal: int) -> bool:
         """By the kernel, which also knows of the handlers of native code."""
 

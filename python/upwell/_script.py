@@ -7,6 +7,7 @@ import atexit
 import builtins
 import contextlib
 import ctypes
+import errno
 import functools
 import gc
 import linecache
@@ -22,6 +23,7 @@ from typing import IO, TYPE_CHECKING, Any, NoReturn
 
 import upwell
 from upwell._decorator import remote
+from upwell._descriptors import FIRST_OF_ENGINE
 from upwell._errors import user_traceback
 from upwell._native import Performer, Recorder, Spooler
 from upwell._process import attached, process, thread
@@ -91,20 +93,16 @@ class Script:
         self.live_runs = 0
         """Of Tune or Train. No savepoint is taken while there are any."""
         self._older_groups: list[str] = []
-        self._handled_signals: set[int] = set()
-        self._own_signals: set[int] = set()
         signal.signal(STOP_SIGNALS[0], lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
-        _note_handlers(self._handled_signals)
+        _note_handlers()
         _stand_in_for_exits()
         process.snapshot_hooks.append(_EngineDescriptors())
 
     def note_own_signal(self, number: int) -> None:
         """A script that passes on a signal from outside has not chosen to end. Its machine may be going down."""
-        if number not in _REQUESTS_TO_END:
+        if number not in _REQUESTS_TO_END or number in signal.pthread_sigmask(signal.SIG_BLOCK, []):
             return
-        if not Spooler.has_default_action(number) or number in signal.pthread_sigmask(signal.SIG_BLOCK, []):
-            self._own_signals.add(number)
-        elif number in self._own_signals or number not in self._handled_signals:
+        if Spooler.has_default_action(number) and not Spooler.has_heard_stranger():
             self.end(_SIGNALLED + number, is_orderly=False)
 
     def end_in_order(self, status: int) -> NoReturn:
@@ -210,14 +208,14 @@ class Script:
 
 
 class _EngineDescriptors:
-    """Those that the script did not open, which its `os.close` and `os.closerange` pass over."""
+    """Those that the script did not open, which it cannot close or replace."""
 
     def __init__(self) -> None:
         from upwell._worker.inputs import sites
 
         self._scripts = {0, 1, 2}
         self.after_snapshot(is_restored=False)
-        real_close, real_close_range = os.close, os.closerange
+        real_close, real_close_range, real_dup2, real_fdopen = os.close, os.closerange, os.dup2, os.fdopen
 
         def close(fd: int) -> None:
             if not self._is_kept(fd) or _is_called_by_engine():
@@ -230,8 +228,21 @@ class _EngineDescriptors:
                     low = kept + 1
             real_close_range(low, high)
 
-        for name, replacement in ("close", close), ("closerange", close_range):
+        def dup2(fd: int, fd2: int, inheritable: bool = True) -> int:
+            if not self._is_kept(fd2) or _is_called_by_engine():
+                return real_dup2(fd, fd2, inheritable)
+            if _identity(fd) != _identity(os.devnull):  # That is another way to close it.
+                raise OSError(errno.EBADF, f"Descriptor {fd2} is Upwell's own. Take one below {FIRST_OF_ENGINE}")
+            return fd2
+
+        def fdopen(fd: int, *args: Any, **keywords: Any) -> Any:
+            if isinstance(fd, int) and self._is_kept(fd) and not _is_called_by_engine():
+                raise OSError(errno.EBADF, os.strerror(errno.EBADF))
+            return real_fdopen(fd, *args, **keywords)
+
+        for name, replacement in ("close", close), ("closerange", close_range), ("dup2", dup2):
             setattr(posix, name, sites.replace(os, name, replacement))
+        sites.replace(os, "fdopen", fdopen)
 
     def _is_kept(self, descriptor: int) -> bool:
         """The engine may have closed it since, and the number may now be the script's."""
@@ -245,9 +256,10 @@ class _EngineDescriptors:
         self._engines = {it: _identity(it) for it in _open_descriptors() - self._scripts}
 
 
-def _identity(descriptor: int) -> tuple[int, int] | None:
+@unrecorded()
+def _identity(file: int | str) -> tuple[int, int] | None:
     with contextlib.suppress(OSError):
-        status = os.fstat(descriptor)
+        status = os.stat(file)
         return status.st_dev, status.st_ino
     return None
 
@@ -262,14 +274,14 @@ def _open_descriptors() -> set[int]:
     return {int(name) for name in os.listdir("/proc/self/fd") if os.path.lexists(f"/proc/self/fd/{name}")}
 
 
-def _note_handlers(numbers: set[int]) -> None:
+def _note_handlers() -> None:
     set_for_real = signal.signal
 
     @functools.wraps(set_for_real)
     def set_handler(signalnum: int, handler: Any) -> Any:
-        if callable(handler):
-            numbers.add(signalnum)
         earlier = set_for_real(signalnum, handler)
+        if callable(handler):
+            Spooler.note_handler(signalnum)
         Spooler.note_default_action(signalnum)
         return earlier
 

@@ -11,7 +11,7 @@ import tempfile
 import threading
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
-from upwell import _script_files
+from upwell import _descriptors, _script_files
 from upwell._native import Spooler
 from upwell._objects import get
 from upwell._process import process
@@ -116,6 +116,7 @@ class _Stream:
         return len(self.pieces) * _PIECE_BYTES
 
     @unrecorded()
+    @_descriptors.out_of_the_way()
     def divert(self, rest: bytes) -> None:
         self.file = _script_files.create(self._driver, self.descriptor)
         with open(self.file, "r+b", closefd=False) as file:
@@ -172,7 +173,8 @@ class Output:
     def _start(self) -> None:
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SCRIPTS_SIGNALS)
         try:
-            self._spooler = Spooler([(stream.pipe, stream.file) for stream in self._streams])
+            with _descriptors.out_of_the_way():
+                self._spooler = Spooler([(stream.pipe, stream.file) for stream in self._streams])
             self._prepare_ending()
             self._source, self._is_over = f"{self._name} pid={os.getpid()}", threading.Event()
             self._thread = threading.Thread(target=self._relay, name="upwell-relay", daemon=True)

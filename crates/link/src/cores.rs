@@ -13,6 +13,8 @@ use rustix::process::Pid;
 /// rather than wait for the kernel's next tick. With less, a rollout would lose its core half way through a step's work.
 pub const TASK_SLICE: Duration = Duration::from_micros(700);
 pub const ACTOR_SLICE: Duration = Duration::from_millis(3);
+/// Lower descriptors are left to the user's code, as `_descriptors.py` has it.
+const FIRST_OF_ENGINE: i32 = 40;
 
 thread_local! {
     static READS: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
@@ -30,6 +32,11 @@ pub fn own_reads() -> (u64, u64) {
     READS.get()
 }
 
+fn open_for_life(path: &str) -> Option<File> {
+    let file = File::open(path).ok()?;
+    Some(rustix::io::fcntl_dupfd_cloexec(&file, FIRST_OF_ENGINE).map_or(file, File::from))
+}
+
 fn read(file: &File, line: &mut [u8]) -> Option<usize> {
     let (length, (bytes, reads)) = (file.read_at(line, 0).ok()?, READS.get());
     READS.set((bytes + length as u64, reads + 1));
@@ -42,7 +49,7 @@ pub struct RunQueues(Option<File>);
 
 impl RunQueues {
     pub fn open() -> Self {
-        RunQueues(File::open("/proc/loadavg").ok())
+        RunQueues(open_for_life("/proc/loadavg"))
     }
 
     /// This thread is one of them.
@@ -65,7 +72,7 @@ pub struct ThreadTimes {
 
 impl ThreadTimer {
     pub fn open() -> Self {
-        ThreadTimer(File::open("/proc/thread-self/schedstat").ok())
+        ThreadTimer(open_for_life("/proc/thread-self/schedstat"))
     }
 
     pub fn read(&self) -> Option<ThreadTimes> {

@@ -19,6 +19,7 @@ import time
 from typing import NoReturn
 
 from upwell import _launch, _native
+from upwell._descriptors import out_of_the_way
 from upwell._worker import classes, exits, imports, inputs, noise, randomness
 from upwell._worker.checkpoints import origins
 from upwell._worker.serving import Worker
@@ -170,7 +171,9 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
             _native.allow_tracing_by(node)  # For `upwell stack`.
             if "PYTHONBREAKPOINT" not in os.environ:
                 sys.breakpointhook = _refuse_breakpoint
-            Worker(socket, surroundings).serve()
+            with out_of_the_way():
+                worker = Worker(socket, surroundings)
+            worker.serve()
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)
     finally:

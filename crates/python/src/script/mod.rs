@@ -11,7 +11,7 @@ use std::{fs, fs::File, mem, ptr, sync::Arc, thread, thread::JoinHandle, time::D
 use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
+use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{SpliceFlags, splice};
 use upwell_client::{Host, Outgoing, Performer, Plain, Worker};
 use upwell_protocol::{
@@ -51,15 +51,19 @@ struct Stream {
 }
 
 impl Stream {
-    /// False once every writer has closed the pipe.
-    fn pass_on(&self, buffer: &mut [u8]) -> bool {
+    /// Returns how many bytes it has moved, or nothing once every writer has closed the pipe.
+    fn pass_on(&self, buffer: &mut [u8]) -> Option<usize> {
         // Each byte is then in one or the other, whenever the process ends. Not every file system can do it.
         match splice(&self.pipe, None, &self.file, None, PIPE_BYTES, SpliceFlags::NONBLOCK) {
-            Ok(count) => return count > 0,
-            Err(Errno::AGAIN) => return true,
+            Ok(count) => return (count > 0).then_some(count),
+            Err(Errno::AGAIN) => return Some(0),
+            Err(Errno::NOSPC | Errno::DQUOT) => {
+                thread::sleep(FULL_DISK_PAUSE);
+                return Some(0);
+            }
             Err(_) => {}
         }
-        let Ok(count) = (&self.pipe).read(buffer) else { return true };
+        let Ok(count) = (&self.pipe).read(buffer) else { return Some(0) };
         let mut rest = &buffer[..count];
         while !rest.is_empty() {
             match (&self.file).write(rest) {
@@ -67,7 +71,18 @@ impl Stream {
                 Err(_) => thread::sleep(FULL_DISK_PAUSE),
             }
         }
-        count > 0
+        (count > 0).then_some(count)
+    }
+
+    /// As far as it goes now, since a child may still be writing.
+    fn empty_pipe(&self) {
+        let mut waiting_bytes = ioctl_fionread(&self.pipe).unwrap_or(0) as usize;
+        let mut buffer = vec![0; waiting_bytes];
+        while waiting_bytes > 0
+            && let Some(count) = self.pass_on(&mut buffer)
+        {
+            waiting_bytes = waiting_bytes.saturating_sub(count);
+        }
     }
 
     /// Its name is only for the case that the script dies.
@@ -75,9 +90,12 @@ impl Stream {
         _ = fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd())).and_then(fs::remove_file);
     }
 
+    /// With what is still in the pipe, for which the disk may have no room.
     fn read_from(&self, offset: u64) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.file.metadata()?.len().saturating_sub(offset) as usize];
-        self.file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+        self.file.read_exact_at(&mut bytes, offset)?;
+        _ = (&self.pipe).take(ioctl_fionread(&self.pipe)?).read_to_end(&mut bytes);
+        Ok(bytes)
     }
 }
 
@@ -101,7 +119,7 @@ impl Spooler {
     }
 
     fn stop(&self) {
-        self.join();
+        self.join().iter().flatten().for_each(Stream::empty_pipe);
     }
 
     #[staticmethod]
@@ -142,6 +160,16 @@ impl Spooler {
     #[staticmethod]
     fn note_default_action(signal: libc::c_int) {
         traps::note_changed_action(signal);
+    }
+
+    #[staticmethod]
+    fn note_handler(signal: libc::c_int) {
+        traps::note_handler(signal);
+    }
+
+    #[staticmethod]
+    fn has_heard_stranger() -> bool {
+        traps::has_heard_stranger()
     }
 
     #[staticmethod]
@@ -230,7 +258,7 @@ fn spool(streams: [Stream; 2], bell: &io::PipeReader) -> [Stream; 2] {
         let pipes = open.iter().map(|stream| PollFd::new(&stream.pipe, PollFlags::IN));
         let mut watched: Vec<_> = [PollFd::new(bell, PollFlags::IN)].into_iter().chain(pipes).collect();
         let is_last = poll(&mut watched, Some(&TRAP_CHECK)).is_ok() && !watched[0].revents().is_empty();
-        open.retain(|stream| stream.pass_on(&mut buffer));
+        open.retain(|stream| stream.pass_on(&mut buffer).is_some());
         if is_last {
             return streams;
         }

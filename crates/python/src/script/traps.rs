@@ -3,7 +3,7 @@
 //! Only its own process has the session and the last of the output, so that must last until the step is finished. A
 //! trap may interrupt a thread that holds any lock. So it only notes the status, and another thread does the rest.
 
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::{mem, process, ptr, thread, time::Duration};
 
 use libc::c_int;
@@ -30,11 +30,17 @@ static STATUS: AtomicI32 = AtomicI32::new(NO_STATUS);
 static IS_FINISHED: AtomicBool = AtomicBool::new(false);
 /// A bit for each signal whose action the script has set.
 static CHANGED_SIGNALS: AtomicU32 = AtomicU32::new(0);
+/// The interpreter has one handler for all signals.
+static PYTHONS_HANDLER: AtomicUsize = AtomicUsize::new(0);
+/// One of the script's handlers has been given a request to end that was not the job's own.
+static HAS_HEARD_STRANGER: AtomicBool = AtomicBool::new(false);
 static IS_STOPPED: AtomicBool = AtomicBool::new(false);
 
 /// Also for a process that has been restored from an image.
 pub fn set() {
-    if SCRIPT_PID.swap(process::id(), SeqCst) == 0 {
+    let earlier_pid = SCRIPT_PID.swap(process::id(), SeqCst);
+    HAS_HEARD_STRANGER.fetch_and(earlier_pid == process::id(), SeqCst);
+    if earlier_pid == 0 {
         OWN_SIGNALS.into_iter().chain(REQUESTS_TO_END).for_each(trap_signal);
         // SAFETY: the handler has the signature that is asked for.
         unsafe { libc::signal(libc::SIGRTMIN() + STOP_NOW_SIGNAL, handle_stop as *const () as libc::sighandler_t) };
@@ -67,6 +73,22 @@ pub fn note_changed_action(signal: c_int) {
     }
 }
 
+/// Python has just set its handler, which would not be told who sends the signal.
+pub fn note_handler(signal: c_int) {
+    let Some(mut action) = action_of(signal).filter(|_| REQUESTS_TO_END.contains(&signal)) else { return };
+    if !has_default_action(signal) && ![libc::SIG_IGN, overhearer()].contains(&action.sa_sigaction) {
+        PYTHONS_HANDLER.store(action.sa_sigaction, SeqCst);
+        (action.sa_sigaction, action.sa_flags) = (overhearer(), action.sa_flags | libc::SA_SIGINFO);
+        // SAFETY: the handler has the signature that `SA_SIGINFO` calls for.
+        unsafe { libc::sigaction(signal, &action, ptr::null_mut()) };
+    }
+}
+
+/// If so, a signal that it sends itself may be that one passed on, and its machine may be going down.
+pub fn has_heard_stranger() -> bool {
+    HAS_HEARD_STRANGER.load(SeqCst)
+}
+
 /// Only if it has its default action. Python is not told, so the script sees no handler.
 fn trap_signal(signal: c_int) {
     if handler_of(signal) == Some(libc::SIG_DFL) {
@@ -85,11 +107,19 @@ pub fn has_default_action(signal: c_int) -> bool {
 }
 
 fn handler_of(signal: c_int) -> Option<libc::sighandler_t> {
+    action_of(signal).map(|action| action.sa_sigaction)
+}
+
+fn action_of(signal: c_int) -> Option<libc::sigaction> {
     // SAFETY: all zeros is a valid action, and only that is written to.
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();
-        (libc::sigaction(signal, ptr::null(), &mut action) == 0).then_some(action.sa_sigaction)
+        (libc::sigaction(signal, ptr::null(), &mut action) == 0).then_some(action)
     }
+}
+
+fn overhearer() -> libc::sighandler_t {
+    overhear as *const () as libc::sighandler_t
 }
 
 fn trap() -> libc::sighandler_t {
@@ -148,16 +178,7 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, context: 
     // timer's. Only system calls are made.
     unsafe {
         let is_changed = CHANGED_SIGNALS.load(SeqCst) & (1 << signal) != 0;
-        let is_own = match (*info).si_code {
-            libc::SI_TIMER => true,
-            1.. => is_own_kind(signal),
-            // Its handler may be passing on a signal from outside.
-            _ if is_changed && (*info).si_pid() == libc::getpid() => is_own_kind(signal),
-            _ => {
-                is_of_this_job((*info).si_pid())
-                    || has_just_reaped((*info).si_pid(), context.cast::<libc::ucontext_t>().as_ref())
-            }
-        };
+        let is_own = is_own_doing(signal, &*info, context.cast::<libc::ucontext_t>().as_ref());
         if is_own && is_script() && signal == libc::SIGINT && !is_changed {
             libc::kill(libc::getpid(), libc::SIGRTMIN() + OWN_INTERRUPT_SIGNAL);
             return;
@@ -167,6 +188,33 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, context: 
         }
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
+    }
+}
+
+#[inline(never)] // So that it has one address.
+extern "C" fn overhear(signal: c_int, info: *mut libc::siginfo_t, context: *mut libc::c_void) {
+    // SAFETY: the details are read only if the kernel was asked for them, which a library that has saved and put back
+    // the handler may not have done. Python's was stored before this one was set.
+    unsafe {
+        let error = *libc::__errno_location();
+        let is_told =
+            action_of(signal).is_some_and(|it| it.sa_sigaction == overhearer() && it.sa_flags & libc::SA_SIGINFO != 0);
+        if !(is_told && is_own_doing(signal, &*info, context.cast::<libc::ucontext_t>().as_ref())) {
+            HAS_HEARD_STRANGER.store(true, SeqCst);
+        }
+        *libc::__errno_location() = error;
+        mem::transmute::<usize, extern "C" fn(c_int)>(PYTHONS_HANDLER.load(SeqCst))(signal);
+    }
+}
+
+fn is_own_doing(signal: c_int, info: &libc::siginfo_t, context: Option<&libc::ucontext_t>) -> bool {
+    // SAFETY: the details name a sender unless they are of the kernel's own signal or a timer's.
+    let sender = || unsafe { info.si_pid() };
+    match info.si_code {
+        libc::SI_TIMER => true,
+        1.. => is_own_kind(signal),
+        _ if sender().cast_unsigned() == process::id() => is_own_kind(signal) || !has_heard_stranger(),
+        _ => is_of_this_job(sender()) || has_just_reaped(sender(), context),
     }
 }
 
@@ -189,7 +237,7 @@ fn is_of_this_job(pid: libc::pid_t) -> bool {
         Some(limit.rlim_cur).filter(|mark| is_read && *mark < limit.rlim_max)
     };
     // A sender in another namespace has the number 0.
-    pid.cast_unsigned() == process::id() || (pid > 0 && mark_of(pid).is_some_and(|mark| Some(mark) == mark_of(0)))
+    pid > 0 && mark_of(pid).is_some_and(|mark| Some(mark) == mark_of(0))
 }
 
 /// Returns only if the step has not been finished in time.

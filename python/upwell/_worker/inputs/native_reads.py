@@ -11,6 +11,7 @@ import sys
 import threading
 from collections.abc import Iterator
 
+from upwell._descriptors import out_of_the_way
 from upwell._native import Recorder
 from upwell._process import process
 from upwell._worker.imports import reads_noted
@@ -73,6 +74,7 @@ def unseen() -> contextlib.AbstractContextManager[None]:
 
 def _open_counters() -> int | None:
     try:
-        return os.open("/proc/thread-self/io", os.O_RDONLY)
+        with out_of_the_way():
+            return os.open("/proc/thread-self/io", os.O_RDONLY)
     except OSError:  # This kernel keeps none.
         return None

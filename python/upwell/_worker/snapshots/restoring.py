@@ -12,6 +12,7 @@ import traceback
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 from upwell import _errors, _native
+from upwell._descriptors import out_of_the_way
 from upwell._native import Performer, Recorder, adopt
 from upwell._process import Package, process
 from upwell._worker.inputs import disks
@@ -95,7 +96,10 @@ def come_back(
     """In the restored process, which must not get back to the user's code unless all is well."""
     try:
         note: _Note = pickle.loads(resumed.note)
-        capturer.take_over(note.session, resumed.fds)
+        with out_of_the_way():
+            capturer.take_over(note.session, [os.dup(each) for each in resumed.fds])
+        for each in resumed.fds:
+            os.close(each)
         os.environ.update(note.variables)
         disks.note_restore(note.put_back)
         timeline, cpu_ns = clocks
