@@ -13,7 +13,10 @@ A call in a long loop of plain Python was at first set free with no place, since
 It is now treated like any other, and its replay is [several times slower](R24-slow-search-for-a-preemption.md) for that. So is one that waits twice at one place, as a loop of commands does.
 Eight calls at once that each wait a hundred times in C for a millisecond now take twice as long, and their recovery five times, in one run.
 
-**Tests.** `hogwild_server_dies.py`, `hogwild_server_on_two_cores_dies.py`, `long_call_starves_the_others.py`, `watched_loop_of_python_dies.py` and `watched_loop_of_commands_dies.py`.
+Only the first run kept to this. A replay that had found the place of a preemption handed over a millisecond later, in the middle of the library's call, and so raced where the first run had not.
+Whether it did depended on the array's size and the machine's load. It now asks the kernel too, and lets that call return.
+
+**Tests.** `hogwild_server_dies.py`, `long_hogwild_calls_die.py`, `hogwild_server_on_two_cores_dies.py`, `long_call_starves_the_others.py`, `watched_loop_of_python_dies.py` and `watched_loop_of_commands_dies.py`.
 
 **Cost.** An actor's threaded calls no longer compute side by side. In `python -m benchmarks.overlap`, four threads with NumPy on 200,000 numbers fell from 790 calls a second to 360, and
 on 20,000 they lost nothing. Each figure is of one run on a busy machine. An executor's threads, and an actor with `recovery="restart"`, still use all of their cores.
@@ -27,6 +30,3 @@ The rule for executors also breaks programs that meet no failure. While four thr
 
 A second attempt left the threads alone, and took a checkpoint with the reply whenever one had been preempted while it computed. Nothing tells a race from work on separate arrays, so every such actor paid:
 one that only read its 400 MB of weights fell from 76 calls a second to 0.7, and with 8 MB from 63 to 27. It saved `hogwild_executor_dies.py` in one run of two, and could not save an async actor that had another call running.
-
-Calls with no lock can still race on an overloaded machine. Four calls that updated one array in a loop, beside one that sorted it without end, were given two deaths. The actor died of its replay in three runs of seven,
-at a load of 60 to 90 on 32 cores. The cause has not been found. Left to try: whether a thread that waits over 20 ms for the interpreter's lock is taken to be waiting in its library.

@@ -297,10 +297,7 @@ class Turns:
     def _watch(self, holder: Strand, held_s: float) -> None:
         if holder.is_pinned or held_s < (_POOLED_SLICE_S if holder.is_pooled or len(self._queue) > 1 else _SLICE_S):
             return
-        computed_s = None
-        is_call = self.is_recorded and holder.is_pooled and not holder.thread
-        if is_call and None not in holder.preempted_at:
-            computed_s = self._activity.computed_s(holder.native_id, (self._taken, holder.point))
+        is_call, computed_s = self._is_call(holder), self._computed_s(holder)
         slice_s = _MAX_LIBRARY_CALL_S if holder.must_yield else _SLICE_S if holder.is_long else _COMPUTING_SLICE_S
         if computed_s is not None and computed_s < slice_s:
             return
@@ -332,6 +329,15 @@ class Turns:
             if (place := position and position[:3]) not in places:
                 places.append(place)
             self._preempt(holder)
+
+    def _is_call(self, strand: Strand) -> bool:
+        return self.is_recorded and strand.is_pooled and not strand.thread
+
+    def _computed_s(self, holder: Strand) -> float | None:
+        """None unless it is a call that is computing, and so may race with the next."""
+        if not self._is_call(holder) or None in holder.preempted_at:
+            return None
+        return self._activity.computed_s(holder.native_id, (self._taken, holder.point))
 
     def set_free(self, strand: Strand) -> None:
         """Lets it run up to its next synchronisation point without a turn."""
@@ -385,6 +391,8 @@ class Turns:
         took_s = max(ended.at - holder.turn_at, 0.0) if ended else 0.0
         is_due = held_s > max(_TICK_S, took_s if preemption and not preemption.detail[0] else 0)
         if preemption and (self._has_searched(holder, held_s, took_s) if holder.trap.sought else is_due):
+            if holder.trap.is_set and self._is_finishing(holder, held_s):
+                return
             frames = users_frames(sys._current_frames()[holder.ident])
             if preemption.detail[1] or not frames:
                 holder.trap.clear()
@@ -394,6 +402,11 @@ class Turns:
             self._preempt(holder)
         elif not holder.is_pinned and held_s > _turn_patience_s() + _SEARCH_SLOWDOWN * took_s:
             self.diverge(holder, "did not come to the place where it had let others run")
+
+    def _is_finishing(self, holder: Strand, held_s: float) -> bool:
+        """It has come to its place, and is computing there. The first run let that library call return."""
+        took_s = max(self.script.turns[0].at - holder.turn_at, 0.0) if self.script.turns else 0.0
+        return held_s < _TURN_PATIENCE_S + _SEARCH_SLOWDOWN * took_s and self._computed_s(holder) is not None
 
     def _has_searched(self, holder: Strand, held_s: float, took_s: float) -> bool:
         """Whether to give up on the exact place. A replay may have to import what the first run had at hand."""
