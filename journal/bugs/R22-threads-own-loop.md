@@ -40,4 +40,4 @@ print as many. They are read behind its back, and it waits for that only when it
 ## Still open
 
 A loop that an actor's thread runs for itself, outside any call, takes turns only as described at the top. The order of its coroutines is not recorded, since such a thread has no branches by which to name them.
-Nor is it in any loop, if they are woken by `call_soon_threadsafe`, by a server in the loop, or by another library's socket. A reply that shows it ends the actor: `tests/bugs/reruns/own_loop_is_called_by_threads.py`.
+Nor is it in any loop, if they are woken by `call_soon_threadsafe`, by a server in the loop, or by another library's socket, or if `uvloop` or `nest_asyncio` runs it. A reply that shows it ends the actor: `tests/bugs/reruns/own_loop_is_called_by_threads.py`.

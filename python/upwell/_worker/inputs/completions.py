@@ -258,10 +258,12 @@ def _record_asyncio(asyncio: Any) -> None:
         return waiting_for(site, fut, timeout) if site else real_wait_for(fut, timeout)
 
     async def waiting_for(site: int, awaitable: Any, timeout: float | None) -> Any:
-        past = recall(site)
+        if (past := recall(site)) == (True,) and _is_take(asyncio, awaitable):
+            awaitable.close()
+            awaitable = asyncio.Event().wait()
         try:
-            # One that timed out is begun all the same, since it may have made calls. With no timeout at all it
-            # would not be a task of its own, and so would be another branch than before.
+            # Any other that timed out is begun all the same, since it may have made calls. With no timeout at all
+            # it would not be a task of its own, and so would be another branch than before.
             is_patient = past == (False,) and timeout is not None
             value = await real_wait_for(awaitable, math.inf if is_patient else timeout)
         except asyncio.TimeoutError:
@@ -273,6 +275,12 @@ def _record_asyncio(asyncio: Any) -> None:
 
     for name, replacement in ("wait", wait), ("as_completed", as_completed), ("wait_for", wait_for):
         setattr(asyncio, name, sites.replace(asyncio.tasks, name, replacement))
+
+
+def _is_take(asyncio: Any, awaitable: Any) -> bool:
+    """Whether it changes a queue or a lock if it succeeds, and does nothing if it is cancelled."""
+    takes = asyncio.Queue.get, asyncio.Queue.put, asyncio.Lock.acquire, asyncio.Semaphore.acquire
+    return any(getattr(awaitable, "cr_code", None) is getattr(take, "__code__", take) for take in takes)
 
 
 class _Completions:

@@ -63,8 +63,9 @@ def _check_sockets(socket: Any) -> None:
             commands.note_conversation()
         if actor and not actor.overlap and (branch := Recorder.branch()) and not branch.id:
             outside.touch_unrecorded()
-            _received = _received or hashlib.sha1()
-            _received.update(data)
+            if is_talking:  # How much of its own alarm an event loop reads before it stops is a matter of timing.
+                _received = _received or hashlib.sha1()
+                _received.update(data)
         elif here.strand and is_talking:
             here.strand.turns.warn_of_conversation("a socket")
 

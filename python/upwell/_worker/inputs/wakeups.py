@@ -47,15 +47,19 @@ class _Entry(NamedTuple):
     callbacks: int | None
     """How many had run since the last one. None if the loop had nothing else to do."""
     after_s: float
+    asked_at: int
+    """The place that was next as it was asked for."""
+    was_cancelled: bool
 
 
 class _Wakeup:
     timer: Any = None
     is_awaited = False
     """It is of input, for which a library is at work. That takes other callbacks in a replay, so none is counted."""
+    was_cancelled = False
 
-    def __init__(self, name: int, owner: int) -> None:
-        self.name, self.owner = name, owner
+    def __init__(self, name: int, owner: int, asked_at: int) -> None:
+        self.name, self.owner, self.asked_at = name, owner, asked_at
 
 
 _input: contextvars.ContextVar[_Wakeup | None] = contextvars.ContextVar("upwell_input", default=None)
@@ -77,22 +81,31 @@ class _Order:
 
     def begin(self, loop: Any, branch: Branch | None) -> None:
         self.loop, self._branch = loop, branch
+        self._run_round = loop and type(loop)._run_once
         self._script: collections.deque[_Entry] = collections.deque()
-        self.names: set[int] = set()
+        self.names: dict[int, _Entry] = {}
         """Those in the script."""
         self._tasks: dict[int, Any] = {}
         self._latest: dict[int, int] = {}
         """What each branch has last asked for. Only a replay keeps these two."""
+        self._reached = 0
+        """The furthest place at which the first run had asked for something that a replay now has."""
         self._place = self._misses = 0
+        self._work = self._looked_at = None
+        """The last callback in the loop's queue that is work, and the last that has been looked at in this round."""
         self._tick: Any = None
         self._start_gap()
         self._load()
 
     def end(self) -> None:
+        if not self.loop:
+            return
         for _ in self._script:
             _take_turn()
         if self._asked and not self._script:
-            self._note(_Wakeup(0, 0))  # It never comes, so a replay keeps the rest back for the loop's next run.
+            self._note(_Wakeup(0, 0, 0))  # It never comes, so a replay keeps the rest back for the loop's next run.
+        for wakeup in self._asked.values():
+            wakeup.asked_at = 0
         self._let_go()
         self.begin(None, None)
 
@@ -104,9 +117,9 @@ class _Order:
         while self._branch and (past := branches.run_as(self._branch, recall, _WOKEN)):
             entry = _Entry(*past[0])
             while self._script and self._script[-1].place >= entry.place:
-                self.names.discard(self._script.pop().name)
+                self.names.pop(self._script.pop().name, None)
             self._script.append(entry)
-            self.names.add(entry.name)
+            self.names[entry.name] = entry
 
     def ask(self) -> _Wakeup | None:
         if not self.loop or ((outer := _input.get()) and outer.is_awaited) or not (owner := Recorder.branch()):
@@ -119,7 +132,9 @@ class _Order:
         name = own.id ^ zlib.crc32(own.step)
         if self._script:
             self._latest[owner.id] = name
-        self._asked[name] = _Wakeup(name, owner.id)
+        if entry := self.names.get(name):
+            self._reached = max(self._reached, entry.asked_at)
+        self._asked[name] = _Wakeup(name, owner.id, self._place)
         return self._asked[name]
 
     def forget(self, wakeup: _Wakeup) -> None:
@@ -141,7 +156,8 @@ class _Order:
     def _note(self, wakeup: _Wakeup) -> None:
         if self._branch:
             callbacks, after_s = self._callbacks if self._is_busy() else None, time.monotonic() - self._woken_at
-            branches.run_as(self._branch, record, _WOKEN, (self._place, wakeup.name, wakeup.owner, callbacks, after_s))
+            entry = self._place, wakeup.name, wakeup.owner, callbacks, after_s, wakeup.asked_at, wakeup.was_cancelled
+            branches.run_as(self._branch, record, _WOKEN, entry)
             self._place, self._callbacks, self._woken_at = self._place + 1, 0, time.monotonic()
             _take_turn()
 
@@ -157,11 +173,25 @@ class _Order:
         return not ((outer := handle._context.get(_input)) and outer.is_awaited) and not self._wakeup_of(handle)
 
     def _is_busy(self) -> bool:
-        ready = self.loop._ready  # Other threads add to it.
-        return bool(self._postponed) or any(self._is_work(ready[index]) for index in range(len(ready)))
+        """Thousands of wake-ups may come in one round, so it looks only at what has been queued since it last did."""
+        if self._work and not self._is_work(self._work):
+            self._work = self._looked_at = None
+        ready, looked_at = self.loop._ready, self._looked_at
+        if count := len(ready):  # Other threads add to it.
+            self._looked_at = ready[count - 1]
+        for index in reversed(range(count)):
+            if (handle := ready[index]) is looked_at:
+                break
+            if self._is_work(handle):
+                self._work = handle
+                break
+        return bool(self._postponed or self._work)
 
     def run(self, handle: Any) -> None:
         run = branches.run_handle
+        self._end_if_taken_over()
+        if handle is self._work:
+            self._work = None
         if wakeup := self._wakeup_of(handle):
             return None if self.holds(wakeup, functools.partial(run, handle)) else run(handle)
         if not self._is_work(handle):
@@ -175,6 +205,15 @@ class _Order:
                 return self._postponed.append(handle)
         self._callbacks += 1
         return run(handle)
+
+    def end_round(self) -> None:
+        self._work = self._looked_at = None
+        self._end_if_taken_over()
+
+    def _end_if_taken_over(self) -> None:
+        """As by `nest_asyncio`, in whose rounds nothing that is held back would ever be let go."""
+        if self.loop and type(self.loop)._run_once is not self._run_round:
+            self.end()
 
     def begin_round(self) -> None:
         if not self._script:
@@ -223,14 +262,15 @@ class _Order:
         return self._clock.elapsed_s() > (patience_s + 2 * self._script[0].after_s) * 0.5**self._misses
 
     def _is_left_out(self, entry: _Entry) -> bool:
-        """Whether its branch has ended without it, or waits for something that came later."""
+        """Whether its branch has ended without it, or the replay waits for something that came later."""
         has_ended = entry.owner in self._tasks and self._tasks[entry.owner].done()
-        return entry.name not in self._asked and (has_ended or self._latest.get(entry.owner) in self._held)
+        is_past = self._reached > entry.place or self._latest.get(entry.owner) in self._held
+        return entry.name not in self._asked and (has_ended or is_past)
 
     def _release(self) -> None:
         """The next in the script, or passes over that if it has not come."""
         entry = self._script.popleft()
-        self.names.discard(entry.name)
+        self.names.pop(entry.name, None)
         self._place = entry.place + 1
         _take_turn()
         self._start_gap()
@@ -247,6 +287,7 @@ class _Order:
     def _resume(self) -> None:
         self.loop._ready.extendleft(reversed(self._postponed))
         self._postponed.clear()
+        self._looked_at = None
 
     def _let_go(self) -> None:
         self._resume()
@@ -302,6 +343,7 @@ def _in_order(order: _Order, wakeup: _Wakeup, awaitable: Awaitable[Any]) -> Gene
         if not order.loop or not (wakeup.name in order.names if order.names else has_waited):
             order.forget(wakeup)
         elif not isinstance(ending, Exception):  # It has been cancelled.
+            wakeup.was_cancelled = True
             order.holds(wakeup, lambda: None)
         elif order.holds(wakeup, functools.partial(_wake_now, future := order.loop.create_future())):
             yield from future
@@ -321,14 +363,30 @@ def _wake_now(future: Any) -> None:
         branches.run_handle(sys.modules["asyncio"].Handle(callback, (future,), future.get_loop(), context))
 
 
-def order_ends(owner: type, *names: str) -> None:
+async def _read_in_order(order: _Order, wakeup: _Wakeup, read: Callable[[], Awaitable[Any]]) -> Any:
+    """One that was cancelled is not begun while that may be again, since what it took from its stream would be lost."""
+    if not (entry := order.names.get(wakeup.name)) or not entry.was_cancelled:
+        return await _in_order(order, wakeup, read())
+    wakeup.is_awaited = wakeup.was_cancelled = True
+    _input.set(wakeup)
+    try:
+        if order.holds(wakeup, functools.partial(_wake_now, future := order.loop.create_future())):
+            await future
+        return await read()
+    finally:
+        wakeup.is_awaited = False
+
+
+def order_ends(owner: type, *names: str, are_reads: bool = False) -> None:
     """Of these coroutines, which wait for input."""
 
     def ordered(real: Any) -> Any:
         async def method(*args: Any, **keywords: Any) -> Any:
             order = _order_of(sys.modules["asyncio"]._get_running_loop())
-            awaitable = real(*args, **keywords)
-            return await (_in_order(order, wakeup, awaitable) if order and (wakeup := order.ask()) else awaitable)
+            begin = functools.partial(real, *args, **keywords)
+            if not order or not (wakeup := order.ask()):
+                return await begin()
+            return await (_read_in_order(order, wakeup, begin) if are_reads else _in_order(order, wakeup, begin()))
 
         return method
 
@@ -345,7 +403,7 @@ def install() -> None:
 
 def _follow_streams(asyncio: Any) -> None:
     order_ends(asyncio.BaseEventLoop, "create_connection", "subprocess_exec", "subprocess_shell")
-    order_ends(asyncio.StreamReader, "read", "readuntil", "readexactly")
+    order_ends(asyncio.StreamReader, "read", "readuntil", "readexactly", are_reads=True)
     order_ends(asyncio.StreamWriter, "drain", "wait_closed")
     order_ends(asyncio.subprocess.Process, "wait", "communicate")
 
@@ -358,7 +416,7 @@ def _follow_httpx(httpx: Any) -> None:
 def _follow_aiohttp(aiohttp: Any) -> None:
     order_ends(aiohttp.ClientSession, "_request", "close")
     order_ends(aiohttp.ClientResponse, "read", "wait_for_close")
-    order_ends(aiohttp.StreamReader, "read", "readany", "readuntil", "readchunk", "readexactly")
+    order_ends(aiohttp.StreamReader, "read", "readany", "readuntil", "readchunk", "readexactly", are_reads=True)
 
 
 def _follow_loops(asyncio: Any) -> None:
@@ -381,6 +439,8 @@ def _follow_loops(asyncio: Any) -> None:
         if order := _order_of(self):
             order.begin_round()
         real["_run_once"](self)
+        if order:
+            order.end_round()
 
     def call_at(self: Any, when: Any, callback: Any, *args: Any, **keywords: Any) -> Any:
         timer = real["call_at"](self, when, callback, *args, **keywords)

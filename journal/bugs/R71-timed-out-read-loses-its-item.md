@@ -1,0 +1,14 @@
+# R71: a read that had timed out took an item in its replay, and dropped it
+
+**How it showed.** A call's own loop polled a child's output with `wait_for(stdout.readline(), ...)`. Its replay lacked lines, and the actor was ended. So it was with `wait_for(queue.get(), ...)`.
+
+**Cause.** The input came sooner in the replay. The read succeeded, and was then told that it had timed out, as it first had.
+
+**Fix.** A wake-up's record says whether it was cancelled, and a replay does not begin such a read of a stream (`_worker/inputs/wakeups.py`).
+Nor does `wait_for` begin a wait for one of asyncio's queues, locks or semaphores that had timed out (`_worker/inputs/completions.py`).
+
+**Test.** `tests/bugs/reruns/own_loop_waits_in_other_ways.py`.
+
+**Cost.** A few bytes for each wake-up.
+
+**Limit.** Any other coroutine that had timed out is begun, since it may have made calls. If it waits for something that is [not recorded](R22-threads-own-loop.md), it may succeed, and its result is dropped.

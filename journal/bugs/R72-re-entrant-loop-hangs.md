@@ -1,0 +1,11 @@
+# R72: a replay hung once its loop had been made re-entrant
+
+**How it showed.** A coroutine under `asyncio.run` called `nest_asyncio.apply()`. The first run was right, and its replay never ended.
+
+**Cause.** That replaces the loop's rounds with its own. A replay [holds wake-ups back](R22-threads-own-loop.md), and lets them go only as one of asyncio's rounds begins.
+
+**Fix.** The record of that run of the loop ends there, and all that is held is let go. From then on the order of its coroutines is not recorded.
+
+**Test.** `tests/bugs/reruns/own_loop_waits_in_other_ways.py`.
+
+**Cost.** A comparison for each callback.
