@@ -10,17 +10,26 @@ import _socket
 import collections
 import contextlib
 import functools
+import os
+import select
+import selectors
 import socket
 import weakref
 from collections.abc import Callable, Container
 from typing import Any
 
 from upwell._native import Recorder
+from upwell._process import process
 from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._worker.inputs import conversations, outside, sites
 from upwell._worker.overlap.spawning import here
 
 _MAX_UNANSWERED = 64
+_MAX_RECEIVED_BYTES = 16 << 20
+"""Once this much is in the record, its sockets no longer keep an actor from having an image."""
+_ENTRY_BYTES = 200
+"""About what the record has for each, beside its content."""
+_raw: Any = _socket.socket
 _number_of = _socket.socket.fileno
 """To ask the socket itself would count as listening."""
 _FOLLOWED, _SENT, _RECEIVED = (site_of("datagram", it) for it in ("followed", "sent", "received"))
@@ -28,6 +37,64 @@ _FOLLOWED, _SENT, _RECEIVED = (site_of("datagram", it) for it in ("followed", "s
 _is_followed: weakref.WeakKeyDictionary[Any, bool] = weakref.WeakKeyDictionary()
 unanswered: weakref.WeakKeyDictionary[Any, collections.deque[Callable[[], object]]] = weakref.WeakKeyDictionary()
 """The sends that a replay has left out."""
+_options: weakref.WeakKeyDictionary[Any, dict[tuple[Any, ...], None]] = weakref.WeakKeyDictionary()
+"""What each has been given by `setsockopt`, in order. The kernel does not tell which groups it has joined."""
+
+
+class _Images:
+    """An image holds no socket. A process that comes back in one makes others, with the same numbers and addresses."""
+
+    def __init__(self) -> None:
+        self.received_bytes = 0
+        self.mailboxes: list[Any] = []
+        self._left_out: list[tuple[Any, Any, Any]] = []
+        """With their own addresses and their peers'."""
+        self._watches: list[tuple[Any, selectors.SelectorKey]] = []
+
+    def before_snapshot(self) -> list[int]:
+        if self.received_bytes < _MAX_RECEIVED_BYTES:
+            return []
+        for sock, is_followed in list(_is_followed.items()):
+            if is_followed and _number_of(sock) >= 0 and sock.family in (socket.AF_INET, socket.AF_INET6):
+                peer = None
+                with contextlib.suppress(OSError):
+                    peer = _raw.getpeername(sock)
+                self._left_out.append((sock, _raw.getsockname(sock), peer))
+        numbers = [_number_of(sock) for sock, _, _ in self._left_out]
+        for mailbox in self.mailboxes:
+            for key in filter(None, map((mailbox.get_map() or {}).get, numbers)):
+                mailbox._selector.unregister(key.fd)
+                self._watches.append((mailbox._selector, key))
+        return numbers
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        left_out, watches, self._left_out, self._watches = self._left_out, self._watches, [], []
+        for sock, address, peer in left_out if is_restored else ():
+            with contextlib.closing(_raw(sock.family, socket.SOCK_DGRAM, sock.proto)) as new:
+                new.setblocking(sock.gettimeout() is None)
+                for option in _options.get(sock, ()):
+                    with contextlib.suppress(OSError):
+                        new.setsockopt(*option)
+                self._place(new, address, peer)
+                os.dup2(new.fileno(), _number_of(sock), inheritable=False)
+        for epoll, key in watches:
+            reads, writes = key.events & selectors.EVENT_READ, key.events & selectors.EVENT_WRITE
+            epoll.register(key.fd, (select.EPOLLIN if reads else 0) | (select.EPOLLOUT if writes else 0))
+
+    def _place(self, sock: Any, address: Any, peer: Any) -> None:
+        try:
+            if address[1]:
+                sock.bind(address)
+        except OSError as error:
+            if not peer:  # One that has a peer is given an address as it connects.
+                turns = self.mailboxes[0]._strand.turns
+                turns.warn("datagrams", f"was recovered, but cannot receive datagrams at {address} again: {error}.")
+        if peer:
+            with contextlib.suppress(OSError):
+                sock.connect(peer)
+
+
+_images = _Images()
 
 
 def descriptors() -> set[int]:
@@ -106,8 +173,11 @@ def _receiving(real: Any, *, has_buffer: bool) -> Any:
 
         if not (past := recall(_RECEIVED)):
             _send_again(sock)
-            return _carry_out(_RECEIVED, act)[0]
-        value, content = _outcome(past[0])
+        value, content = _outcome(past[0]) if past else _carry_out(_RECEIVED, act)
+        data = content if has_buffer else value[0] if type(value) is tuple else value
+        _images.received_bytes += _ENTRY_BYTES + len(data)
+        if not past:
+            return value
         if content:
             buffer[: len(content)] = content
         if left_out := unanswered.get(sock):
@@ -117,9 +187,25 @@ def _receiving(real: Any, *, has_buffer: bool) -> Any:
     return receive
 
 
+def _set_option(sock: Any, /, *option: Any) -> None:
+    _raw.setsockopt(sock, *option)
+    if sock.type == socket.SOCK_DGRAM:
+        option = tuple(it if it is None or hasattr(it, "__index__") else bytes(it) for it in option)
+        given = _options.setdefault(sock, {})
+        given.pop(option, None)
+        given[option] = None
+
+
+def follow(mailbox: Any) -> None:
+    _images.mailboxes.append(mailbox)
+    _intercept()
+
+
 @functools.cache
-def intercept() -> None:
+def _intercept() -> None:
+    process.snapshot_hooks.append(_images)
     cls = socket.socket
+    sites.replace(cls, "setsockopt", _set_option)
     for name in "send", "sendall", "sendto":
         sites.replace(cls, name, _sending(getattr(cls, name)))
     for name in "recv", "recvfrom", "recv_into", "recvfrom_into":

@@ -67,7 +67,7 @@ class Loop(asyncio.SelectorEventLoop):
         self.strangers = itertools.count()
         """Numbers the callbacks from threads that take no turns."""
         if strand.turns.is_recorded:
-            datagrams.intercept()
+            datagrams.follow(self.mailbox)
         super().__init__(self.mailbox)
         self.set_task_factory(lambda _, coroutine, **options: self.begin(coroutine, self.call, **options))
 

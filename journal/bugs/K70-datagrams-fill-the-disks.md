@@ -1,0 +1,13 @@
+# K70: an async actor that received datagrams filled the disks, with no failure
+
+**How it showed.** After 240 MB of datagrams, three copies of its log took 1.3 GB, and it had no checkpoint. Each recovery took longer than the last.
+
+**Cause.** They are [recorded](K13-async-actor-on-a-socket.md) until the next checkpoint, and no image holds a socket.
+
+**Fix.** Once 16 MB have been received, an image leaves those sockets out (`_worker/overlap/datagrams.py`). A process that comes back in it makes others, with the same numbers, options, addresses and peers.
+
+**Test.** `tests/bugs/checkpoints/async_actor_receives_datagrams_for_ever.py`.
+
+**Cost.** The images. A recovery after 100 MB takes 0.5 s.
+
+**Limit.** A listener whose address is taken, or is another machine's, cannot have it again, and its user is warned. Unix sockets for datagrams still keep an actor from having an image.
