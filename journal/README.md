@@ -121,7 +121,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F76](bugs/F76-array-appended-twice.md): an array was appended to a file twice.
 - [F77](bugs/F77-parquet-data-sets.md): a replay added to a Parquet data set again, and read it as it was by then.
 - [F79](bugs/F79-files-without-open.md): a replay writes again to a file that was made by `io.FileIO` itself. **Still open, in whole or in part.**
-- [F95](bugs/F95-savepoint-loses-scratch-files.md): a savepoint for noise cut a step off from its scratch files.
+- [F85](bugs/F85-children-that-share-a-queue.md): children that shared out a queue lost some of its items. **Still open, in whole or in part.**
+- [F86](bugs/F86-streamed-file-filled-the-disk.md): a task that streamed a file filled the disk, with no failure at all.
+- [F95](bugs/F95-savepoint-loses-scratch-files.md): a savepoint for noise cut a step off from its scratch files. **Still open, in whole or in part.**
+- [F98](bugs/F98-temporary-folder-on-debian.md): on Debian's Python a replay raised as it left a `TemporaryDirectory`.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -138,6 +141,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G14](bugs/G14-gpu-actor-goes-on-from-other-weights.md): an actor with a GPU went on from other weights than it had acknowledged. **Still open, in whole or in part.**
 - [G20](bugs/G20-joblib-counts-an-old-batch.md): after a failed call, a reused `joblib.Parallel` could raise `AttributeError`.
 - [G60](bugs/G60-pool-forgets-between-chunks.md): a `Pool`'s functions began each chunk afresh.
+- [G70](bugs/G70-pool-splits-a-sentinel.md): a `Pool`'s process had two copies of one object. **Still open, in whole or in part.**
+- [G71](bugs/G71-lent-group-loses-its-other-bundles.md): a group that had given room back lost its other bundles too.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good.
@@ -160,6 +165,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K50](bugs/K50-transport-unlike-asyncios.md): an async actor's transport lost data with no failure.
 - [K51](bugs/K51-replay-reorders-async-calls.md): an async actor's replay ran its calls out of order.
 - [K54](bugs/K54-restore-undoes-anothers-writes.md): a restore undid what another process had written. **Still open, in whole or in part.**
+- [K70](bugs/K70-datagrams-fill-the-disks.md): an async actor that received datagrams filled the disks, with no failure.
+- [K75](bugs/K75-large-map-loses-its-path.md): an actor waited for ever for the file of its large map. **Still open, in whole or in part.**
+- [K76](bugs/K76-task-removes-its-shard.md): a task waited for ever for a shard that it had removed.
 - [K90](bugs/K90-restored-task-miscounts-its-reads.md): a task that was restored from a savepoint aborted.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
@@ -187,6 +195,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O16](bugs/O16-output-of-a-crash.md): a submitted script that crashed lost its last output.
 - [O17](bugs/O17-script-ends-by-signal.md): a submitted script that sent itself SIGTERM was run again. **Still open, in whole or in part.**
 - [O18](bugs/O18-probe-keeps-the-port.md): the probe of a free port could keep it.
+- [O70](bugs/O70-output-on-a-full-disk.md): a submitted script lost its last output on a full disk, or never ended.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
 - [R3](bugs/R3-result-of-another-call.md): a re-run was silently given the result of a different call.
@@ -206,10 +215,18 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R40](bugs/R40-other-pythons.md): what was right on Python 3.11 was wrong on others.
 - [R50](bugs/R50-call-site-differs-between-workers.md): a re-run applied its calls twice if only one of its workers had ever mapped a file.
 - [R65](bugs/R65-calls-hand-work-to-a-threads-loop.md): an actor whose calls handed work to a thread's event loop died in its replay. **Still open, in whole or in part.**
+- [R70](bugs/R70-many-wake-ups-at-once.md): a task whose own loop had thousands of coroutines took minutes, with no failure.
+- [R71](bugs/R71-timed-out-read-loses-its-item.md): a read that had timed out took an item in its replay, and dropped it.
+- [R72](bugs/R72-re-entrant-loop-hangs.md): a replay hung once its loop had been made re-entrant.
+- [R73](bugs/R73-polling-loop-stalls-its-replay.md): a replay stood still for seconds in each call that had polled.
+- [R74](bugs/R74-loops-alarm-taken-for-input.md): an actor was ended because its own loop had read less of its alarm.
 - [R80](bugs/R80-waits-that-timed-out.md): a replay found finished the work that it had found unfinished.
 - [R81](bugs/R81-import-shifted-the-clock.md): an import in a replay took the times and random numbers of its step.
 - [R82](bugs/R82-order-of-locks.md): a task's threads filled a list in another order in its replay.
 - [R83](bugs/R83-sleeps-that-are-not-recorded.md): an actor with threads died in its replay if it had polled inside `unrecorded`. **Still open, in whole or in part.**
+- [R85](bugs/R85-interrupt-left-a-lock-held.md): an interrupt left a lock held for good, with no failure at all.
+- [R86](bugs/R86-told-of-an-event-that-was-not-set.md): a replay was told that an event was set, and it never was.
+- [R87](bugs/R87-threads-name-as-a-key.md): a replay's work used what belonged to another thread.
 - [R96](bugs/R96-harmless-calls-each-saved.md): harmless calls each waited for an image.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
@@ -231,15 +248,16 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S22](bugs/S22-watermarks-in-a-disk-image.md): watermarks came back with an old image, and vouched for it.
 - [S23](bugs/S23-lone-node-waits-for-strangers.md): a cluster of one waited for ever for the nodes of another.
 - [S24](bugs/S24-moved-folders-come-back.md): the old folders of most voters, on machines that stayed up, go on without the rest. **Still open, in whole or in part.**
-- [S25](bugs/S25-inputs-fill-the-disk.md): recorded inputs filled the disks, and every node stopped.
+- [S25](bugs/S25-inputs-fill-the-disk.md): recorded inputs filled the disks, and every node stopped. **Still open, in whole or in part.**
 - [S60](bugs/S60-two-voters-to-forget.md): with two voters gone, the commands that `upwell status` gave did not bring the cluster back.
+- [S70](bugs/S70-large-input-left-out.md): on a short disk a command's output was not recorded, and one death then killed the actor.
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.
 - [U3](bugs/U3-monotonic-clocks-disagree.md): after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs. **Still open, in whole or in part.**
 - [U4](bugs/U4-read-reply-lost.md): a reply that had been read became `ObjectLostError`.
 - [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead.
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
-- [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out.
+- [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out. **Still open, in whole or in part.**
 - [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image.
 - [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.
 - [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done. **Still open, in whole or in part.**

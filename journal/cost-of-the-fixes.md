@@ -35,6 +35,19 @@ A second batch of fixes ends at `aa5c0d5`. It was measured in the same way, on a
 | Ordinary code, when a node dies: work lost, s | 0.11 (0.10–0.12) | 0.16 (0.14–0.18) |
 | The longest that a simulator stood still, s | 1.8 (1.3–2.0) | 5.7 (5.6–5.8) |
 
+A third was measured at `ae854e6`, shortly before its end.
+
+| | `d39d859` | `ae854e6` |
+|---|---|---|
+| Ordinary code: useful utilisation | 54.4% (53.8–59.9) | 49.5% (43.2–50.0) |
+| Task p99, ms | 7.6 (7.0–7.9) | 9.8 (9.7–14.2) |
+| Actor call p99, ms | 7.7 (6.3–8.3) | 11.3 (11.3–15.4) |
+| Declared code: useful utilisation | 71.2% (70.6–73.3) | 58.6% (52.3–59.1) |
+| Task p99, ms | 5.9 (4.3–6.2) | 6.7 (6.4–6.7) |
+| Actor call p99, ms | 6.8 (4.2–7.6) | 8.3 (8.2–9.8) |
+| Ordinary code, when a node dies: work lost, s | 0.10 (0.09–0.12) | 0.26 (0.25–0.28) |
+| The longest that a simulator stood still, s | 2.0 (1.4–2.1) | 3.5 (3.2–3.8) |
+
 Costs that this job does not show:
 
 - [A threaded actor's calls](bugs/L6-hogwild.md) no longer compute in parallel.
@@ -48,6 +61,7 @@ Costs that this job does not show:
 - An actor's image takes about 8 MB on each of three disks.
 - [A change to a file](bugs/F1-changes-made-again.md) waits for two saves, and so does [a commit in SQLite](bugs/F10-sqlite-in-a-replay.md).
 - [An actor with a GPU](bugs/G14-gpu-actor-goes-on-from-other-weights.md) is saved with every reply.
+- A reply, a call or an item that follows [native entropy, or shows an address](bugs/R8-actor-dies-of-its-replay.md), waits for an image: 60 ms or more.
 - [A blocked task](bugs/C5-one-task-to-a-process.md) takes a process.
 - The formats have changed. A cluster's folder from `d39d859` is refused with an error, and left as it is.
 
