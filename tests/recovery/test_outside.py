@@ -1165,7 +1165,7 @@ def test_a_task_that_can_have_no_savepoint_keeps_only_so_much_of_a_file_that_it_
         from upwell._worker.inputs import outside
 
         sizes, keep = [], outside.keep
-        outside.keep = lambda content: sizes.append(len(content)) or keep(content)
+        outside.keep = lambda content, **options: sizes.append(len(content)) or keep(content, **options)
         threading.Thread(target=time.sleep, args=(60,), daemon=True).start()
         with (folder / "huge").open("rb") as file:
             while file.read(32 << 20):
