@@ -31,6 +31,7 @@ def install() -> None:
     questions.replace_all(_IN_TLS, _ignoring)
     for name in "create_module", "exec_module":  # Most that draw as they load do so for an allocator, or for hashes.
         setattr(ExtensionFileLoader, name, _ignoring(getattr(ExtensionFileLoader, name), name))
+    questions.replace_all({"importlib.machinery:SourceFileLoader": "set_data"}, _ignoring)  # It makes `__pycache__`.
 
 
 def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None:

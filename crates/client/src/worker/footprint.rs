@@ -18,12 +18,18 @@ use upwell_link::cores;
 const OWN_THREADS: usize = 2;
 
 static HAS_ACTED_UNRECORDED: AtomicBool = AtomicBool::new(false);
+static ACTS: AtomicU64 = AtomicU64::new(0);
 static KNOWN_WRITES_BYTES: AtomicU64 = AtomicU64::new(0);
 static KNOWN_READS: AtomicU64 = AtomicU64::new(0);
 
 /// The process may have done something that a re-run would do again.
 pub fn note_unrecorded() {
     HAS_ACTED_UNRECORDED.store(true, Relaxed);
+}
+
+/// Native code has changed a folder, or sent something. What a worker's template did is no task's, so these are counted.
+pub fn note_act() {
+    ACTS.fetch_add(1, Relaxed);
 }
 
 /// The process has written this much for the engine, or in a way that a re-run would leave out.
@@ -45,6 +51,7 @@ pub fn unknown_reads() -> u64 {
 pub struct Footprint {
     open: BTreeSet<(PathBuf, PathBuf)>,
     unknown_writes_bytes: u64,
+    acts: u64,
 }
 
 impl Footprint {
@@ -52,12 +59,13 @@ impl Footprint {
         let descriptors = fs::read_dir("/proc/self/fd").ok()?.flatten().map(|entry| entry.path());
         let open = descriptors.filter_map(|path| Some((fs::read_link(&path).ok()?, path)));
         let open = open.filter(|(target, _)| !target.starts_with("/proc")).collect();
-        Some(Footprint { open, unknown_writes_bytes: unknown()?.1 })
+        Some(Footprint { open, unknown_writes_bytes: unknown()?.1, acts: ACTS.load(Relaxed) })
     }
 
     pub fn is_unchanged(&self) -> bool {
         !HAS_ACTED_UNRECORDED.load(Relaxed)
             && fs::read_dir("/proc/self/task").is_ok_and(|threads| threads.count() <= OWN_THREADS)
+            && ACTS.load(Relaxed) == self.acts
             && !has_children()
             && !has_alarm()
             && unknown_reads() == 0

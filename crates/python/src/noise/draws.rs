@@ -11,8 +11,9 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 use pyo3::ffi;
+use upwell_client::footprint;
 
-use super::writes;
+use super::{acts, writes};
 
 const MAX_CALLERS: usize = 256;
 
@@ -49,6 +50,10 @@ pub enum Function {
     OpenAt,
     OpenStream,
     Close,
+    ChangeFolder,
+    Send,
+    Kill,
+    Raise,
     /// One whose every call is a draw.
     Generator,
 }
@@ -81,8 +86,14 @@ pub fn set_ignored(is_ignored_now: bool) -> bool {
 /// Runs just ahead of the function itself. It leaves `errno` alone.
 #[allow(dead_code, reason = "as for `Function`")]
 pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller: usize) {
-    if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) {
-        return;
+    match function {
+        // The engine logs what it changes, and is ignored meanwhile.
+        Function::ChangeFolder if !is_ignored() => return footprint::note_act(),
+        _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
+        Function::Send if !is_ignored() => return acts::handle_send(caller),
+        Function::Kill => return acts::handle_kill(arguments[0] as c_int, arguments[1] as c_int),
+        Function::Raise => return acts::handle_own_signal(arguments[0] as c_int),
+        _ => {}
     }
     // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
     // SAFETY: it only reads a key of the thread's.

@@ -1,5 +1,6 @@
 //! Notices *noise*: what no replay would repeat, and nothing can record. The worker then saves the process instead.
 
+mod acts;
 mod addresses;
 mod draws;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]

@@ -1,4 +1,4 @@
-//! Puts a stub between libraries and each function by which they get entropy or use a file. It notes the call, and goes on to the function.
+//! Puts a stub between libraries and each function by which they get entropy or act on the world. It notes the call, and goes on to the function.
 //!
 //! A library that is loaded later, or `ctypes`, finds the stub in this process's copy of the symbol table. One that is
 //! loaded already has it put in the place of the function's address. No code is changed, and no other program inherits it.
@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{mem, ptr, slice};
 
+use super::acts::SOCKET_MODULES_CODE;
 use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
 
 const C: &CStr = c"libc.so.6";
@@ -44,7 +45,7 @@ macro_rules! stub {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 14] = [
+static STUBS: [Stub; 34] = [
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
@@ -55,6 +56,26 @@ static STUBS: [Stub; 14] = [
     stub!(C, c"openat", OpenAt),
     stub!(C, c"close", Close),
     stub!(C, c"fclose", Close),
+    stub!(C, c"mkdir", ChangeFolder),
+    stub!(C, c"mkdirat", ChangeFolder),
+    stub!(C, c"mkdtemp", ChangeFolder),
+    stub!(C, c"rmdir", ChangeFolder),
+    stub!(C, c"remove", ChangeFolder),
+    stub!(C, c"unlink", ChangeFolder),
+    stub!(C, c"unlinkat", ChangeFolder),
+    stub!(C, c"rename", ChangeFolder),
+    stub!(C, c"renameat", ChangeFolder),
+    stub!(C, c"renameat2", ChangeFolder),
+    stub!(C, c"link", ChangeFolder),
+    stub!(C, c"linkat", ChangeFolder),
+    stub!(C, c"symlink", ChangeFolder),
+    stub!(C, c"symlinkat", ChangeFolder),
+    stub!(C, c"send", Send),
+    stub!(C, c"sendto", Send),
+    stub!(C, c"sendmsg", Send),
+    stub!(C, c"sendmmsg", Send),
+    stub!(C, c"kill", Kill),
+    stub!(C, c"raise", Raise),
     stub!(C, c"arc4random", Generator),
     stub!(C, c"arc4random_buf", Generator),
     stub!(C, c"arc4random_uniform", Generator),
@@ -109,6 +130,10 @@ unsafe extern "C" fn rebind_library(library: *mut libc::dl_phdr_info, _: usize, 
             let end = (start + segment.p_filesz as usize) / size_of::<usize>() * size_of::<usize>();
             if (start..end).contains(&(pyo3::ffi::Py_IsInitialized as *const c_void).addr()) {
                 INTERPRETERS_CODE.get_or_init(|| start..end);
+            }
+            let name = if library.dlpi_name.is_null() { c"" } else { CStr::from_ptr(library.dlpi_name) };
+            if segment.p_flags & libc::PF_X != 0 && name.to_string_lossy().contains("/_socket.") {
+                SOCKET_MODULES_CODE.get_or_init(|| start..end);
             }
             if segment.p_flags & libc::PF_W == 0 || library_at(start as _) == library_at(install as _) {
                 continue;
