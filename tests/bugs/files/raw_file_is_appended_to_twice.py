@@ -1,4 +1,4 @@
-# Bug F79: open.
+# Bug F79: fixed.
 """A task appends a line by `io.FileIO`, makes a call, and loses its worker. The line is there twice."""
 
 import io

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded
-from upwell._worker.inputs import disks, entropy, handles, made, outside, questions
+from upwell._worker.inputs import disks, entropy, folders, handles, made, outside, questions
 from upwell._worker.inputs.outside import Request
 
 _CHANGES = {
@@ -127,11 +127,12 @@ def _follow_move(source: str, target: str) -> None:
 
 def _changing(real: Any, name: str) -> Any:
     def call(*args: Any, **keywords: Any) -> Any:
-        if not (asker := outside.asker()) or any(keywords[key] is not None for key in keywords if "dir_fd" in key):
+        if not (asker := outside.asker()):
             return real(*args, **keywords)
         first = args[0] if args else next((keywords[key] for key in _FIRST_KEYWORDS if key in keywords), None)
         second = args[1] if args[1:] else next((keywords[key] for key in _SECOND_KEYWORDS if key in keywords), None)
-        path = outside.path_of(second if name in _OF_THE_SECOND else first)
+        folder = keywords.get("dir_fd", keywords.get("dst_dir_fd"))
+        path = folders.path_in(folder, second if name in _OF_THE_SECOND else first)
         if path and name in (*_MAKERS, *_MOVERS, *_WRITERS):
             made.note(path)
         if not path or not questions.is_logged(path, asker[1], is_change=True):
@@ -142,7 +143,7 @@ def _changing(real: Any, name: str) -> Any:
             site = questions.site_for(asker[0], name, path, (), {})
         else:
             site = questions.site_for(asker[0], name, path, args, keywords)
-        source = outside.path_of(first) if name in _MOVERS else None
+        source = folders.path_in(keywords.get("src_dir_fd"), first) if name in _MOVERS else None
         if before_removal and name in (*_REMOVERS, *_MOVERS):
             before_removal(source or path, bool(source))
             if name == "replace":

@@ -26,6 +26,7 @@ from upwell._worker.inputs import (
     descriptors,
     disks,
     entropy,
+    folders,
     handles,
     locations,
     made,
@@ -44,10 +45,11 @@ _USES = {
     "lseek": Handle.seek,
     "ftruncate": lambda handle, size_bytes: handle.truncate(size_bytes) and None,
 }
-_NOT_FOR_CONTENTS = os.O_DIRECTORY | os.O_PATH | os.O_DIRECT
-"""`O_TMPFILE` has the first too. Such a file ends with its process, so a replay makes another."""
+_NOT_FOR_CONTENTS = (os.O_TMPFILE & ~os.O_DIRECTORY) | os.O_PATH | os.O_DIRECT
+"""A file of the first kind ends with its process, so a replay makes another."""
 _TALLYING = os.O_APPEND | os.O_RDWR
 _PIECE_BYTES = 64 << 20
+_IMMUTABLE_TYPE, _WORDS_BEFORE_FLAGS = 1 << 8, 21
 
 _real_open = builtins.open
 
@@ -71,6 +73,7 @@ def install() -> None:
     sites.replace(os, "fstat", _status)
     for name in "flock", "lockf":
         sites.replace(fcntl, name, _locking(getattr(fcntl, name)))
+    _record_raw_files()
     questions.install()
     changes.install()
     when_imported("tempfile", _record_temporary_files)
@@ -126,16 +129,41 @@ def _open_object(
         buffering = io.DEFAULT_BUFFER_SIZE
     opened = _real_open(file, mode, buffering, encoding, errors, newline, closefd, opener)
     buffered = getattr(opened, "buffer", opened)
-    raw: Any = getattr(buffered, "raw", buffered)
-    handle = handles.by_descriptor.get(raw.fileno()) if opener or type(file) is int else None
-    if handle and handle.inode == fstat(raw.fileno()).st_ino:
-        handle.serve(raw)
+    if opener or type(file) is int:
+        _serve(getattr(buffered, "raw", buffered))
     return opened
 
 
+def _serve(raw: Any) -> None:
+    if (handle := handles.by_descriptor.get(raw.fileno())) and handle.inode == fstat(raw.fileno()).st_ino:
+        handle.serve(raw)
+
+
+def _record_raw_files() -> None:
+    """The class itself is changed, since every file that `open` returns has one. A subclass has methods of its own."""
+    real = io.FileIO.__init__
+
+    @functools.wraps(real)
+    def initialise(self: Any, /, *args: Any, **keywords: Any) -> None:
+        frame = sys._getframe().f_back
+        is_asked_for = frame and type(self) is io.FileIO and sites.is_by(frame, Author.USER, Author.PACKAGE)
+        if not is_asked_for or len(args) > 3 or keywords.get("opener") or not (asker := outside.asker()):
+            return real(self, *args, **keywords)
+        real(self, *args, **keywords | {"opener": functools.partial(open_descriptor, *asker)})
+        return _serve(self)
+
+    # Only `setattr` reaches the slot by which a class is called, and a built-in one refuses that.
+    flags = ctypes.c_ulong.from_address(id(io.FileIO) + _WORDS_BEFORE_FLAGS * ctypes.sizeof(ctypes.c_void_p))
+    if flags.value != io.FileIO.__flags__:  # This build of Python lays out its classes otherwise.
+        return
+    flags.value &= ~_IMMUTABLE_TYPE
+    io.FileIO.__init__ = initialise  # type: ignore[method-assign]
+    flags.value |= _IMMUTABLE_TYPE
+
+
 def _open_bare(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
-    if dir_fd is None and (asker := outside.asker()):
-        descriptor = open_descriptor(*asker, path, flags, mode)
+    if asker := outside.asker():
+        descriptor = open_descriptor(*asker, path, flags, mode, dir_fd)
         if handle := handles.find(descriptor):
             handle.is_trace = bool(flags & os.O_APPEND)
             handle.fileno(is_kept=True)
@@ -160,11 +188,13 @@ def _fresh(descriptor: int) -> int:
     return descriptor
 
 
-def open_descriptor(frame: FrameType, author: Author, file: Any, flags: int, mode: int = 0o666) -> int:
-    path, is_change = outside.path_of(file), bool(flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC))
+def open_descriptor(
+    frame: FrameType, author: Author, file: Any, flags: int, mode: int = 0o666, dir_fd: int | None = None
+) -> int:
+    path, is_change = folders.path_in(dir_fd, file), bool(flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC))
     is_process = path is not None and path.startswith("/proc/") and "/fd/" not in path and not is_change
     if not path or flags & _NOT_FOR_CONTENTS or not (is_process or questions.is_logged(path, author, is_change)):
-        return _fresh(open_for_real(file, flags, mode))
+        return _fresh(open_for_real(file, flags, mode, dir_fd=dir_fd))
     if flags & os.O_CREAT:
         made.note(path)
     if is_process:  # A replay has another PID.
@@ -193,9 +223,10 @@ def open_descriptor(frame: FrameType, author: Author, file: Any, flags: int, mod
         opened.append(_describe(descriptor, path, is_change))
         return opened[0]
 
-    descriptor = _fresh(request.carry_out(lambda: open_for_real(file, flags_now, mode), entry_of))
+    descriptor = _fresh(request.carry_out(lambda: open_for_real(file, flags_now, mode, dir_fd=dir_fd), entry_of))
     if (first := opened[0]).size_bytes is None:
-        outside.touch_unrecorded()
+        if not flags & os.O_DIRECTORY:
+            outside.touch_unrecorded()
         return descriptor
     if flags & os.O_TRUNC:
         disks.note_creation(path, first.token, is_logged=False)
@@ -213,8 +244,8 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
     if first.size_bytes is None:
         try:
             return _fresh(open_for_real(path, flags, mode))
-        except FileNotFoundError:  # A folder is often opened only to be synchronised.
-            return _fresh(handles.placeholder())
+        except FileNotFoundError:
+            return _fresh(folders.placeholder(path))
     if flags & os.O_TRUNC or is_temporary:
         disks.note_creation(path, first.token, is_logged=True, is_temporary=is_temporary)
     descriptor = None

@@ -12,7 +12,7 @@ from typing import Any
 
 from upwell._recording import site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import disks, locations, outside, sites
+from upwell._worker.inputs import disks, folders, locations, outside, sites
 from upwell._worker.inputs.sites import Author
 
 _QUESTIONS = {
@@ -60,7 +60,8 @@ def is_logged(path: str, author: Author, is_change: bool = False) -> bool:
 
 
 def site_for(frame: FrameType, name: str, path: str, args: tuple[Any, ...], keywords: dict[str, Any]) -> int:
-    return sites.at(frame, name, path, outside.describe((args, sorted(keywords.items()))))
+    named = [(key, folders.name_of(value) if key.endswith("dir_fd") else value) for key, value in keywords.items()]
+    return sites.at(frame, name, path, outside.describe((args, sorted(named))))
 
 
 def _asking(real: Any, name: str) -> Any:
@@ -72,14 +73,18 @@ def _asking(real: Any, name: str) -> Any:
         if not (asker := outside.asker()):
             return real(*args, **keywords)
         subject = args[0] if args else next(iter(keywords.values()), None)
-        path = outside.path_of("." if subject is None else subject)
-        if not path or keywords.get("dir_fd") is not None or not is_logged(path, asker[1]):
+        if (descriptor := subject if type(subject) is int else None) is None:
+            path = folders.path_in(keywords.get("dir_fd"), "." if subject is None else subject)
+        else:
+            path = folders.name_of(descriptor)
+        if not path or not is_logged(path, asker[1]):
             return real(*args, **keywords)
-        site, ask = site_for(asker[0], name, path, args, keywords), functools.partial(real, *args, **keywords)
+        site = site_for(asker[0], name, path, args, keywords) if descriptor is None else sites.at(asker[0], name, path)
+        ask = functools.partial(real, *args, **keywords)
         if name in _LISTINGS:
             path = (os.path.dirname(path) if real.__module__ == "glob" else path) + os.sep
         if name == "scandir":
-            return _Entries(outside.observe(site, lambda: list(map(_Entry.describe, ask())), path))
+            return _Entries(outside.observe(site, lambda: list(map(_Entry.describe, ask())), path), descriptor)
         if name == "iterdir" and sys.version_info >= (3, 13):  # It raises at once.
             return iter(outside.observe(site, lambda: list(ask()), path))
         if is_lazy:
@@ -103,14 +108,15 @@ def _each(site: int, ask: Callable[[], Any], path: str) -> Iterator[Any]:
 class _Entry:
     """In place of `os.DirEntry`, which cannot be made."""
 
-    __slots__ = ("_inode", "_kinds", "_statuses", "name", "path")
+    __slots__ = ("_folder", "_inode", "_kinds", "_statuses", "name", "path")
 
     @staticmethod
     def describe(entry: Any) -> tuple[Any, ...]:
         kinds = [entry.is_symlink(), entry.is_dir(follow_symlinks=False), entry.is_file(follow_symlinks=False)]
         return entry.name, entry.path, entry.inode(), bytes(kinds)
 
-    def __init__(self, name: Any, path: Any, inode: int, kinds: bytes) -> None:
+    def __init__(self, name: Any, path: Any, inode: int, kinds: bytes, folder: int | None = None) -> None:
+        self._folder = folder
         self.name, self.path, self._inode, self._kinds = name, path, inode, kinds
         self._statuses: dict[bool, os.stat_result] = {}
 
@@ -145,8 +151,9 @@ class _Entry:
     def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
         follows = follow_symlinks and self.is_symlink()
         if follows not in self._statuses:
-            site = site_of("entry", outside.path_of(self.path), follows)
-            self._statuses[follows] = outside.observe(site, lambda: os.stat(self.path, follow_symlinks=follows))
+            site = site_of("entry", folders.path_in(self._folder, self.path), follows)
+            ask = functools.partial(os.stat, self.path, dir_fd=self._folder, follow_symlinks=follows)
+            self._statuses[follows] = outside.observe(site, ask)
         return self._statuses[follows]
 
     def __fspath__(self) -> Any:
@@ -157,14 +164,14 @@ class _Entry:
 
 
 class _Entries:
-    def __init__(self, descriptions: list[tuple[Any, ...]]) -> None:
-        self._rest = iter(descriptions)
+    def __init__(self, descriptions: list[tuple[Any, ...]], folder: int | None) -> None:
+        self._rest, self._folder = iter(descriptions), folder
 
     def __iter__(self) -> _Entries:
         return self
 
     def __next__(self) -> _Entry:
-        return _Entry(*next(self._rest))
+        return _Entry(*next(self._rest), folder=self._folder)  # type: ignore[misc]
 
     def __enter__(self) -> _Entries:
         return self
