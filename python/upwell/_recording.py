@@ -38,6 +38,8 @@ class _Pause(threading.local):
 
 
 pause = _Pause()
+after_pause: list[Callable[[], None]] = []
+"""Each is called as an actor's own outermost `unrecorded` ends."""
 step_with_secrets: bytes | None = None
 """The last that has used `unrecorded` itself."""
 
@@ -75,6 +77,11 @@ class _UsersUnrecorded(_Unrecorded):
             step_with_secrets = branch.step
         Recorder.note_unrecorded()
         super().__enter__()
+
+    def __exit__(self, *_: object) -> None:
+        super().__exit__()
+        for listener in () if pause.hides_noise else after_pause:
+            listener()
 
 
 def site_of(*parts: object) -> int:

@@ -1,4 +1,4 @@
-# Bug R83: open.
+# Bug R83: fixed.
 """An actor's thread waits for a device inside `unrecorded`, by looking and sleeping. Its replay finds the device
 ready and does not sleep, so it goes on too early, and the actor dies."""
 

@@ -19,7 +19,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, _base
 from typing import TYPE_CHECKING, Any
 
-from upwell._recording import pause
+from upwell._recording import after_pause, pause
 from upwell._worker.inputs import clocks
 from upwell._worker.overlap import own_loops, requests
 from upwell._worker.overlap.origins import users_request
@@ -38,6 +38,7 @@ def intercept(turns: Turns) -> None:
     _order_futures()
     threading._time = queue.time = _timeout_clock  # type: ignore[attr-defined]
     clocks.sleep_instead = _sleep
+    after_pause.append(_end_pause)
     requests.intercept()
     own_loops.watch()
 
@@ -185,11 +186,21 @@ def _sleep(seconds: float) -> bool:
         return False
     if pause.hides_noise and not strand.is_background:
         return False  # The user has paused the recording, so a replay may sleep more often or less, as a library may.
-    strand.reach()
+    is_polling = pause.hides_noise and not strand.loop
+    strand.reach_unrecorded(is_end=False) if is_polling else strand.reach()
     try:
+        if is_polling and strand.has_gone_on_here():
+            return False
         strand.wait(strand.name, _never, _never, max(seconds, 1e-9))
         return True
     finally:
+        strand.go_on()
+
+
+def _end_pause() -> None:
+    """A replay that has slept less takes the turns of the other sleeps here."""
+    if (strand := here.strand) and strand.is_background and not strand.loop and not strand.is_pinned:
+        strand.reach_unrecorded(is_end=True)
         strand.go_on()
 
 

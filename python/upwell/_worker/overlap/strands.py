@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import _thread
 import hashlib
+import itertools
 import threading
 import zlib
 from collections.abc import Callable
@@ -28,6 +29,8 @@ PATIENCE_S = 5.0
 # How often a strand looks at what it waits for, in case that was freed by a means that tells nobody.
 _LOOK_S = 1.0
 _NAME_BYTES = 8
+# How many places each `unrecorded` block has for its sleeps, between two points.
+_BLOCK_DEPTH = 1 << 40
 
 lock_for_real, unlock_for_real = _thread.LockType.acquire, _thread.LockType.release
 
@@ -161,6 +164,29 @@ class Strand:
         """
         count, depth = self.point
         point = (count, depth + 1) if request is self.request and request is not True else (count + 1, 0)
+        self._come_to(point, request, may_yield=may_yield)
+
+    def reach_unrecorded(self, *, is_end: bool) -> None:
+        """For a sleep inside the user's `unrecorded`, or the end of that. A replay may have more of each or fewer, so
+        neither shifts the points that follow."""
+        count, depth = self.point
+        point = count, depth + (_BLOCK_DEPTH - depth % _BLOCK_DEPTH if is_end else 1)
+        has_turn = self.turns.holder is self and not self.due_preemption()
+        passed = itertools.takewhile(lambda it: it.point < point, self.part.turns)
+        with self.turns.mutex:
+            needs_turn = not is_end or has_turn or any(it.kind == TURN for it in passed)
+        if not needs_turn:  # It runs freely, and goes on so, since a replay may never come here.
+            self.point = point
+            return
+        self._come_to(point, True, may_yield=False)
+        if is_end and (depth % _BLOCK_DEPTH or self._handed_over_here()):
+            self._mark()  # So that a replay which sleeps longer knows that it must come this far.
+
+    def has_gone_on_here(self) -> bool:
+        """Whether an earlier run came further without waiting at this point."""
+        return bool(self.part.turns) and not self._handed_over_here()
+
+    def _come_to(self, point: Point, request: FrameType | bool, *, may_yield: bool) -> None:
         self.is_pinned, self.request = True, request
         if self.debt:
             self.pay_debt()
