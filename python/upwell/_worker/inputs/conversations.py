@@ -13,6 +13,7 @@ import errno
 import functools
 import io
 import os
+import select
 import sys
 import threading
 import time
@@ -34,7 +35,7 @@ _HANDSHAKE = b"\x16\x03"
 """Of TLS, whose keys are drawn by native code."""
 _PATIENCE_S, _TICK_S = 5.0, 0.001
 _UNFOLLOWED = "fileno", "detach", "recvfrom", "recvfrom_into", "recvmsg", "recvmsg_into", "sendto"
-_raw = _socket.socket
+_raw, _real_select = _socket.socket, select.select
 
 _open: dict[int, _Conversation] = {}
 """By the `id` of the socket."""
@@ -105,6 +106,10 @@ class _Conversation:
         self._size_bytes += sum(_ANSWER_BYTES + len(it.content) for it in entry[0] if isinstance(it.content, bytes))
         if self._size_bytes <= responses.MAX_BODY_BYTES:
             self.inner[place] = entry
+
+    def select(self, sock: Any, wanted: list[bool], timeout: float | None) -> list[bool]:
+        """Whether it can be read, can be written to, and has urgent data, as far as each is `wanted`."""
+        return list(map(bool, _real_select(*([_raw.fileno(sock)] * it for it in wanted), timeout)))  # type: ignore[call-overload]
 
     def address(self, sock: Any, name: str) -> Any:
         return self._addresses.setdefault(name, getattr(_raw, name)(sock))
@@ -184,6 +189,20 @@ class _Replay(_Conversation):
         self._heard_at, self._polls = time.monotonic(), 0
         self._answers.append(answer._replace(content=content[:size_bytes]))
         return content[:size_bytes]
+
+    def select(self, sock: Any, wanted: list[bool], timeout: float | None) -> list[bool]:
+        """An answer is there once all that it followed has been said, and it has had as long as it first took."""
+        answer, waited_s = self._left[0], time.monotonic() - self._heard_at
+        is_early = answer.content is None or len(self._sent) < answer.sent_bytes
+        if wanted[1]:
+            return [wanted[0] and not is_early and waited_s >= answer.delay_s, True, False]
+        if wanted[0] and not is_early and (timeout is None or waited_s + timeout >= answer.delay_s):
+            return [True, False, False]
+        if timeout is None or waited_s > 2 * answer.delay_s + _PATIENCE_S:
+            self.give_up(sock)
+            return super().select(sock, wanted, timeout)
+        time.sleep(timeout)
+        return [False] * 3
 
     def address(self, sock: Any, name: str) -> Any:
         return self._addresses.get(name, self._address)
@@ -350,7 +369,19 @@ def follow(cls: Any) -> None:
     methods |= {name: closing(getattr(cls, name)) for name in ("_real_close", "__del__")}
     for name, method in methods.items():
         sites.replace(cls, name, method)
+    sites.replace(select, "select", _select)
     os.register_at_fork(before=_note_fork)
+
+
+def _select(*args: Any) -> Any:
+    """Only of one socket, since nothing says in which order several were ready."""
+    if not _open or len(args) not in (3, 4) or not all(type(it) in (list, tuple) and len(it) < 2 for it in args[:3]):
+        return _real_select(*args)
+    given = [*args[0], *args[1], *args[2]]
+    if len(set(map(id, given))) != 1 or not (conversation := _of(given[0])):
+        return _real_select(*args)
+    ready = conversation.select(given[0], list(map(bool, args[:3])), args[3] if args[3:] else None)
+    return tuple([given[0]] * it for it in ready)
 
 
 def _note_fork() -> None:
