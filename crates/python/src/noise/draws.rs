@@ -129,7 +129,11 @@ pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller
 /// A replay may write a file that is begun afresh, since that ends the same. It may not add to one, or update it.
 fn handle_open(path: usize, flags: c_int) -> u8 {
     let Some(path) = text_at(path) else { return 0 };
-    let is_update = flags & libc::O_ACCMODE != libc::O_RDONLY && writes::note(path, flags & libc::O_TRUNC != 0);
+    let is_write = flags & libc::O_ACCMODE != libc::O_RDONLY;
+    if is_write && path != c"/dev/null" {
+        footprint::note_act(); // It may leave the file empty, or write to it by a map.
+    }
+    let is_update = is_write && writes::note(path, flags & libc::O_TRUNC != 0);
     if is_update || [c"/dev/urandom", c"/dev/random"].contains(&path) { MADE_NOISE } else { 0 }
 }
 
