@@ -12,11 +12,15 @@ A process that ends by C's `_exit`, or by an alarm, says nothing. So the news of
 reported the exit status (`runtime/src/sessions/deaths.rs`). An exit, or a signal that a process brings on itself, is its own doing. The status alone would not do: it names no
 thread, and is the same for `kill(getpid(), 9)` as for the kernel's. A task that calls `exec` says so first too.
 
-**Still open.** Code that has a command or a C library send it SIGKILL or SIGTERM is taken for killed, and so is never shown its marker (`tests/bugs/retries/task_has_itself_killed.py`).
+C's own `kill` and `raise` say so too, for SIGKILL and SIGTERM, by stubs on x86-64 with glibc (`python/src/noise/acts.rs`). A SIGTERM that is blocked does not count, since a handler may be passing on another's.
+
+**Still open.** Code that has a command send it SIGKILL or SIGTERM is taken for killed, and so is never shown its marker (`tests/bugs/retries/task_has_itself_killed.py`).
 Nothing tells anybody who sent a SIGKILL. To show the marker after kills too would lose the claim of a task that had been killed from outside, which is this very bug.
-SIGTERM could be told by a handler, and C's own `kill` by a stub. Neither has been tried.
+
+A handler of SIGTERM that looked for the worker among the sender's ancestors was tried. It got a task past three such commands, and not past `kill -9`. It was left out, since every worker and
+each of its forks would have had it: a library that handles SIGTERM, and then calls the handler that it found, would end a process that now goes on. That harm was reasoned, and not run.
 
 **Tests.** `tests/bugs/retries/kills_in_one_wait_repeat_calls.py`, `kills_in_one_wait_corrupt_actor.py` and `fresh_inputs_disagree_with_calls.py`,
-`marker_before_a_silent_exit.py`, and `tests/test_crashes.py`.
+`marker_before_a_silent_exit.py`, `native_code_kills_its_own_process.py`, and `tests/test_crashes.py`.
 
 **Cost.** The request `Op::Dying` is new, and `Record::Stumble` is gone. Code that always crashes, and has saved inputs, runs up to four times for each retry.

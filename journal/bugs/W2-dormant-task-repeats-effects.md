@@ -25,7 +25,13 @@ the kernel is about to kill a worker, whose task would be replayed just the same
 
 The tests are `dormant_task_repeats_call_after_native_read.py`, and three in `tests/test_dormancy.py`. It costs a fork for each waking, and more tasks keep their processes.
 
+## What native code changes without writing
+
+On a machine that was full, or with `UPWELL_BLOCKED_TASKS`, an extension's `mkdir` or `send` was made again with no fault. Stubs now count the calls of libc that make, move or remove a name, open a file
+for writing, send a message or signal another process (`python/src/noise`). A worker that has made one refuses. The test is `tests/bugs/calls/dormant_task_repeats_native_mkdir.py`, which tries only `mkdir`.
+
 ## Still open
 
-On a machine that is full, or with `UPWELL_BLOCKED_TASKS`, such a `mkdir` or `send` is made again with no fault (`tests/bugs/calls/dormant_task_repeats_native_mkdir.py`).
-To keep every worker that has an extension module would end a deep program that uses one for lack of memory. To watch those system calls has not been tried.
+A change by any other function, such as `mknod` or `ioctl`, or by a system call that passes libc by, is still made again on such a machine (`tests/bugs/calls/dormant_task_repeats_unwatched_change.py`).
+So is every one where there are no stubs, which is anywhere but on x86-64 with glibc. No list of functions could be complete, and a filter in the kernel, which would be, has not been tried.
+To keep every worker that has an extension module would end a deep program that uses one for lack of memory.
