@@ -18,6 +18,8 @@ A conversation is logged whole when its socket is closed (`_worker/inputs/conver
 Otherwise it connects after all. Nothing is logged if the other end may be the process itself or its child, which has died with it. The test is `test_a_conversation_that_was_closed_is_not_sent_again`.
 The cost is up to two saves for a connection, and up to 64 MB of memory until it is closed.
 
+A socket that is given alone to `select.select` is followed too. A replay finds it readable once it has said all that the next answer followed. The test is `tests/bugs/files/selected_socket_is_sent_again.py`.
+
 ## Datagrams
 
 A task that sent its metrics so sent them all again. Each is now logged, and a replay holds it back (`_worker/inputs/datagrams.py`). If the task or actor then listens for any, those are sent after all,
@@ -29,6 +31,6 @@ may come twice, as any datagram may.
 What was sent on a socket that was open at the death is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. No engine can know better. Take two servers that answer `done` to each line. One moves a robot.
 The other sets up a simulation that ends with its connection. The bytes are the same, and before the next line the first must be sent none of the old ones, and the second all of them.
 
-So are the datagrams of code that also receives them, for the same reason. And so is a closed conversation that had TLS, or whose socket was given to `select` or to a second thread, since a replay cannot follow those.
-To record TLS above its encryption, and the answers of `select`, has not been tried.
+So are the datagrams of code that also receives them, for the same reason. And so is a closed conversation that had TLS, or whose socket was given to `poll`, to a selector, to `select` beside another, or to a second thread, since a replay cannot follow those.
+To record TLS above its encryption, and the answers of those other waits, has not been tried.
 So is a request whose body has something that is not recorded, as that of `logging.handlers.HTTPHandler` has its thread's number.

@@ -4,5 +4,12 @@
 
 **Cause.** That class opens its file in C, without `open`. And a path that is relative to a descriptor, by `dir_fd`, is not recorded.
 
-**Still open.** Nothing has been tried. To put another class in its place would make `isinstance` false for every file that `open` returns.
-`open(path, "ab", buffering=0)` and `os.walk` do the same, and are recorded. `tests/bugs/files/raw_file_is_appended_to_twice.py` shows it.
+**Fix.** The class's own `__init__` is replaced, and gives it the same opener as `open` has (`_worker/inputs/files.py`). To put another class in its place would have made `isinstance` false for every file.
+What is asked for by a folder's descriptor is logged under that folder's path (`_worker/inputs/folders.py`). Openings, questions and changes had to be done together, since a replay that left out one kind would trip over the rest.
+
+**Tests.** `tests/bugs/files/raw_file_is_appended_to_twice.py` and `work_by_a_folders_descriptor_is_repeated.py`.
+
+**Cost.** One more call of Python for every file that a worker opens. Work by `dir_fd` now waits for the same saves as work by path.
+
+**Still open** for a subclass of `io.FileIO` (`tests/bugs/files/subclass_of_raw_file_appends_twice.py`). The recorder's methods are set on the object, where they would hide the subclass's own,
+and `super().write` would pass them by. To replace the methods of the class itself, and so slow every file, has not been tried.

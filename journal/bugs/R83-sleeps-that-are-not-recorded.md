@@ -10,5 +10,13 @@
 
 **Cost.** Other calls wait a few milliseconds for each such sleep.
 
-**Still open** in an actor's own thread (`tests/bugs/reruns/actors_thread_polls_unrecorded.py`). A snapshot needs each thread to be waiting at a point, so with this fix an actor whose thread loops inside `unrecorded` would have none.
-A wait that is at rest but counts as no point has not been tried. Do the polling in a call or a task.
+## In an actor's own thread
+
+A snapshot needs each thread to be waiting at a point, so there such a sleep has to stay one. But it is now numbered within its block, and shifts no later point (`Strand.reach_unrecorded`).
+A replay that sleeps less takes the other turns as the block ends. One that sleeps more keeps its turn meanwhile.
+
+A first version recorded nothing at the end of a block. A replay that slept longer in its last one then let calls in too soon, and the actor died.
+
+**Test.** `tests/bugs/reruns/actors_thread_polls_unrecorded.py`.
+
+**Cost.** One more entry for each block that has slept.
