@@ -109,7 +109,8 @@ class _Conversation:
 
     def select(self, sock: Any, wanted: list[bool], timeout: float | None) -> list[bool]:
         """Whether it can be read, can be written to, and has urgent data, as far as each is `wanted`."""
-        return list(map(bool, _real_select(*([_raw.fileno(sock)] * it for it in wanted), timeout)))  # type: ignore[call-overload]
+        reading, writing, urgent = ([_raw.fileno(sock)] * it for it in wanted)
+        return list(map(bool, _real_select(reading, writing, urgent, timeout)))
 
     def address(self, sock: Any, name: str) -> Any:
         return self._addresses.setdefault(name, getattr(_raw, name)(sock))

@@ -141,7 +141,7 @@ def _serve(raw: Any) -> None:
 
 def _record_raw_files() -> None:
     """The class itself is changed, since every file that `open` returns has one. A subclass has methods of its own."""
-    real = io.FileIO.__init__
+    real: Any = io.FileIO.__init__
 
     @functools.wraps(real)
     def initialise(self: Any, /, *args: Any, **keywords: Any) -> None:
@@ -157,7 +157,7 @@ def _record_raw_files() -> None:
     if flags.value != io.FileIO.__flags__:  # This build of Python lays out its classes otherwise.
         return
     flags.value &= ~_IMMUTABLE_TYPE
-    io.FileIO.__init__ = initialise  # type: ignore[method-assign]
+    io.FileIO.__init__ = initialise  # type: ignore[method-assign, assignment]
     flags.value |= _IMMUTABLE_TYPE
 
 
