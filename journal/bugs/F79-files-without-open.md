@@ -7,6 +7,8 @@
 **Fix.** The class's own `__init__` is replaced, and gives it the same opener as `open` has (`_worker/inputs/files.py`). To put another class in its place would have made `isinstance` false for every file.
 What is asked for by a folder's descriptor is logged under that folder's path (`_worker/inputs/folders.py`). Openings, questions and changes had to be done together, since a replay that left out one kind would trip over the rest.
 
+A first version hid the caller of `open` from its `opener`, so `NamedTemporaryFile` was no longer recorded. `test_no_way_of_changing_a_file_undoes_later_work` caught that.
+
 **Tests.** `tests/bugs/files/raw_file_is_appended_to_twice.py` and `work_by_a_folders_descriptor_is_repeated.py`.
 
 **Cost.** One more call of Python for every file that a worker opens. Work by `dir_fd` now waits for the same saves as work by path.

@@ -144,11 +144,11 @@ def _record_raw_files() -> None:
     real: Any = io.FileIO.__init__
 
     @functools.wraps(real)
-    def initialise(self: Any, /, *args: Any, **keywords: Any) -> None:
+    def _open_raw(self: Any, /, *args: Any, **keywords: Any) -> None:
         frame = sys._getframe().f_back
         is_asked_for = frame and type(self) is io.FileIO and sites.is_by(frame, Author.USER, Author.PACKAGE)
         if not is_asked_for or len(args) > 3 or keywords.get("opener") or not (asker := outside.asker()):
-            return real(self, *args, **keywords)
+            return real(self, *args, **keywords)  # type: ignore[no-any-return]
         real(self, *args, **keywords | {"opener": functools.partial(open_descriptor, *asker)})
         return _serve(self)
 
@@ -157,7 +157,7 @@ def _record_raw_files() -> None:
     if flags.value != io.FileIO.__flags__:  # This build of Python lays out its classes otherwise.
         return
     flags.value &= ~_IMMUTABLE_TYPE
-    io.FileIO.__init__ = initialise  # type: ignore[method-assign, assignment]
+    io.FileIO.__init__ = _open_raw  # type: ignore[method-assign, assignment]
     flags.value |= _IMMUTABLE_TYPE
 
 
