@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import functools
+import os
 import sys
 import weakref
 from types import FrameType
@@ -54,8 +55,13 @@ def _is_own(frame: FrameType | None) -> bool:
     return frame is None
 
 
+def _outlives_process(function: Any) -> bool:
+    """A descriptor ends with its process, and its number is another file's in the next."""
+    return (function.func if type(function) is functools.partial else function) is not os.close
+
+
 def read_exit_hooks(_: Any) -> list[Any]:
-    return _exit_hooks[:]
+    return [it for it in _exit_hooks if _outlives_process(it[0])]
 
 
 def write_exit_hooks(_: Any, saved: list[Any]) -> None:
@@ -66,7 +72,7 @@ def write_exit_hooks(_: Any, saved: list[Any]) -> None:
 def read_finalizers(_: Any) -> list[Any]:
     """Each is itself pickled as a dead one."""
     own = [it for it, entry in _finalize._registry.copy().items() if type(entry) is _OwnEntry]
-    return [(it, it.atexit, *parts) for it in own if (parts := it.peek())]
+    return [(it, it.atexit, *parts) for it in own if (parts := it.peek()) and _outlives_process(parts[1])]
 
 
 def write_finalizers(_: Any, saved: list[Any]) -> None:
