@@ -41,3 +41,7 @@ print as many. They are read behind its back, and it waits for that only when it
 
 A loop that an actor's thread runs for itself, outside any call, takes turns only as described at the top. The order of its coroutines is not recorded, since such a thread has no branches by which to name them.
 Nor is it in any loop, if they are woken by `call_soon_threadsafe`, by a server in the loop, or by another library's socket, or if `uvloop` or `nest_asyncio` runs it. A reply that shows it ends the actor: `tests/bugs/reruns/own_loop_is_called_by_threads.py`.
+
+To make a wake-up of each of the user's `call_soon_threadsafe`s, named by its thread's branch, was tried. That program then passed four times of four. But a callback that is held back can be overtaken by whatever
+its thread hands over next in another way. An actor whose threads each ended with `run_coroutine_threadsafe` died in three replays of three, and in none without the change. So it was undone.
+To hold back all that a thread hands over, a library's callbacks too, has not been tried.
