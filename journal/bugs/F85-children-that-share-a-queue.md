@@ -4,9 +4,11 @@
 
 **Cause.** [F34](F34-joined-process.md) gave each child that had ended a tape, so its file was left as it was. But the replay shared the items out in another way, and the others wrote theirs anew.
 
-**Fix.** A child that has taken from a queue or a manager, or read a shared `Value`, and has run beside another, leaves no tape (`_worker/inputs/processes.py`). It is run again in full, and so appends twice, as [F11](F11-children-run-again.md) says.
+**Fix.** A child that has run beside another leaves no tape if it has read from one of `multiprocessing`'s connections, or has any writable shared memory (`_worker/inputs/processes.py`). It is run again in full, and so appends twice, as [F11](F11-children-run-again.md) says.
 
-**Test.** `test_processes_that_share_out_a_queue_in_another_way_write_what_they_say`.
+A first fix watched only queues, managers and `Value`, and so missed a `RawValue` and a `Pipe`.
 
-**Still open.** Work that is shared out by other means, such as a `RawValue` or a pipe under a lock, is not noticed, and some can be left out (`tests/bugs/files/children_share_work_by_raw_memory.py`).
-To drop the tape of every child that takes a lock would mend that, but children that only append under one would then do so twice. That was not tried, nor was logging the tapes of all siblings at once.
+**Tests.** `test_processes_that_share_out_a_queue_in_another_way_write_what_they_say`, and `tests/bugs/files/children_share_work_by_raw_memory.py`.
+
+**Still open.** Work that is shared out by a bare semaphore, or by anything else that is not watched, can still be left out (`tests/bugs/files/children_share_work_by_a_semaphore.py`).
+Only to give no tape to any child that ran beside another is sure. Every set of independent children would then append twice, which is F34 again and far commoner, so the tapes were kept.

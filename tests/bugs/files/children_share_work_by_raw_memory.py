@@ -1,4 +1,4 @@
-# Bug F85: open.
+# Bug F85: fixed.
 """Two children each take a job by a counter in raw shared memory, and write it to a file. Their task loses its worker
 between two joins, and its replay gives them each other's jobs. Right: the files have both jobs."""
 

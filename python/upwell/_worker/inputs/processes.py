@@ -3,7 +3,8 @@
 A replay starts it again, since it may answer by a queue, a pipe or shared memory. But it is given that tape, and so
 reads what it read before and leaves out the changes that it made.
 
-Children that take their work from one queue or counter have no tapes, since a replay may share it out differently.
+Children that run side by side and may have heard from one another have no tapes, since a replay may share out their
+work differently.
 """
 
 from __future__ import annotations
@@ -41,15 +42,13 @@ _END = b"end of tape"
 """A child may be killed as it writes that."""
 _TOOK_WORK, _TOOK_NONE = b"1", b"0"
 """The byte before it."""
-_TAKERS = "get", "get_nowait", "pop", "popitem"
-"""Of a manager's queues, lists and dictionaries."""
 
 _running: weakref.WeakKeyDictionary[Any, tuple[Any, io.FileIO]] = weakref.WeakKeyDictionary()
 """By each one's `Popen`, its branch and the file in which it will leave its tape."""
 _children: weakref.WeakSet[Any] = weakref.WeakSet()
 _accompanied: weakref.WeakSet[Any] = weakref.WeakSet()
 """Each has run beside another."""
-_is_installed = _has_taken_work = False
+_is_installed = _has_received = False
 
 
 def install() -> None:
@@ -111,35 +110,22 @@ def _watch_ends(module: Any) -> None:
     sites.replace(module.Popen, "poll", poll)
 
 
-def _taking(real: Any) -> Any:
-    def take(*args: Any, **keywords: Any) -> Any:
-        global _has_taken_work
-        _has_taken_work = True
+def _watch_connections(module: Any) -> None:
+    """Pipes, queues and managers are all read through this."""
+    real = module.Connection._recv_bytes
+
+    def receive(*args: Any, **keywords: Any) -> Any:
+        global _has_received
+        _has_received = True
         return real(*args, **keywords)
 
-    return take
+    sites.replace(module.Connection, "_recv_bytes", receive)
 
 
-def _watch_queues(module: Any) -> None:
-    for kind in module.Queue, module.SimpleQueue:
-        sites.replace(kind, "get", _taking(kind.get))
-
-
-def _watch_values(module: Any) -> None:
-    """One may say which piece of work is next."""
-    value = module.Synchronized.value
-    module.Synchronized.value = value.getter(_taking(value.fget))
-
-
-def _watch_managers(module: Any) -> None:
-    real = module.BaseProxy._callmethod
-
-    def call(self: Any, methodname: str, *args: Any, **keywords: Any) -> Any:
-        global _has_taken_work
-        _has_taken_work |= methodname in _TAKERS
-        return real(self, methodname, *args, **keywords)
-
-    sites.replace(module.BaseProxy, "_callmethod", call)
+def _shares_memory() -> bool:
+    """Other than a semaphore's, or the engine's own."""
+    with open("/proc/self/maps", "rb") as maps:
+        return any(b" rw-s " in line and b"/sem." not in line and b"/memfd:upwell" not in line for line in maps)
 
 
 def _log(tape: bytes, has_run_beside_another: bool) -> None:
@@ -152,12 +138,10 @@ def _log(tape: bytes, has_run_beside_another: bool) -> None:
 
 def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> None:
     """In the child. It leaves its tape at `path` if it has changed anything."""
-    global _has_taken_work
+    global _has_received
     del child.run
-    _has_taken_work = False
-    when_imported("multiprocessing.queues", _watch_queues)
-    when_imported("multiprocessing.sharedctypes", _watch_values)
-    when_imported("multiprocessing.managers", _watch_managers)
+    _has_received = False
+    when_imported("multiprocessing.connection", _watch_connections)
     if not _is_installed:  # It was not forked.
         for source in clocks, entropy, files, native_files, databases, commands, responses, http_clients:
             source.install()
@@ -174,4 +158,5 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
         if path and outside.count_saves() > saves and not handles.has_left_a_map and os.getpid() == pid:
             with unrecorded(), contextlib.suppress(OSError), open(path, "wb") as file:
                 made.sync(made.unsynced())
-                file.write(bytes(tape.take()) + (_TOOK_WORK if _has_taken_work else _TOOK_NONE) + _END)
+                may_have_taken_work = _has_received or _shares_memory()
+                file.write(bytes(tape.take()) + (_TOOK_WORK if may_have_taken_work else _TOOK_NONE) + _END)
