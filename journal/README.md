@@ -168,6 +168,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K70](bugs/K70-datagrams-fill-the-disks.md): an async actor that received datagrams filled the disks, with no failure.
 - [K75](bugs/K75-large-map-loses-its-path.md): an actor waited for ever for the file of its large map. **Still open, in whole or in part.**
 - [K76](bugs/K76-task-removes-its-shard.md): a task waited for ever for a shard that it had removed.
+- [K77](bugs/K77-restored-cleanup-closes-a-file.md): a cleanup that came back with a pickle closed another file.
 - [K90](bugs/K90-restored-task-miscounts-its-reads.md): a task that was restored from a savepoint aborted.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
@@ -223,7 +224,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R80](bugs/R80-waits-that-timed-out.md): a replay found finished the work that it had found unfinished.
 - [R81](bugs/R81-import-shifted-the-clock.md): an import in a replay took the times and random numbers of its step.
 - [R82](bugs/R82-order-of-locks.md): a task's threads filled a list in another order in its replay.
-- [R83](bugs/R83-sleeps-that-are-not-recorded.md): an actor with threads died in its replay if it had polled inside `unrecorded`. **Still open, in whole or in part.**
+- [R83](bugs/R83-sleeps-that-are-not-recorded.md): an actor with threads died in its replay if it had polled inside `unrecorded`.
 - [R85](bugs/R85-interrupt-left-a-lock-held.md): an interrupt left a lock held for good, with no failure at all.
 - [R86](bugs/R86-told-of-an-event-that-was-not-set.md): a replay was told that an event was set, and it never was.
 - [R87](bugs/R87-threads-name-as-a-key.md): a replay's work used what belonged to another thread.
