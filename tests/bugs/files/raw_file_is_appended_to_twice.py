@@ -1,4 +1,4 @@
-# Bug F79: fixed.
+# Bug F79: open.
 """A task appends a line by `io.FileIO`, makes a call, and loses its worker. The line is there twice."""
 
 import io

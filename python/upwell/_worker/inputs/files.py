@@ -49,7 +49,6 @@ _NOT_FOR_CONTENTS = (os.O_TMPFILE & ~os.O_DIRECTORY) | os.O_PATH | os.O_DIRECT
 """A file of the first kind ends with its process, so a replay makes another."""
 _TALLYING = os.O_APPEND | os.O_RDWR
 _PIECE_BYTES = 64 << 20
-_IMMUTABLE_TYPE, _WORDS_BEFORE_FLAGS = 1 << 8, 21
 
 _real_open = builtins.open
 
@@ -73,7 +72,6 @@ def install() -> None:
     sites.replace(os, "fstat", _status)
     for name in "flock", "lockf":
         sites.replace(fcntl, name, _locking(getattr(fcntl, name)))
-    _record_raw_files()
     questions.install()
     changes.install()
     when_imported("tempfile", _record_temporary_files)
@@ -129,36 +127,11 @@ def _open_object(
         buffering = io.DEFAULT_BUFFER_SIZE
     opened = _real_open(file, mode, buffering, encoding, errors, newline, closefd, opener)
     buffered = getattr(opened, "buffer", opened)
-    if opener or type(file) is int:
-        _serve(getattr(buffered, "raw", buffered))
-    return opened
-
-
-def _serve(raw: Any) -> None:
-    if (handle := handles.by_descriptor.get(raw.fileno())) and handle.inode == fstat(raw.fileno()).st_ino:
+    raw: Any = getattr(buffered, "raw", buffered)
+    handle = handles.by_descriptor.get(raw.fileno()) if opener or type(file) is int else None
+    if handle and handle.inode == fstat(raw.fileno()).st_ino:
         handle.serve(raw)
-
-
-def _record_raw_files() -> None:
-    """The class itself is changed, since every file that `open` returns has one. A subclass has methods of its own."""
-    real: Any = io.FileIO.__init__
-
-    @functools.wraps(real)
-    def _open_raw(self: Any, /, *args: Any, **keywords: Any) -> None:
-        frame = sys._getframe().f_back
-        is_asked_for = frame and type(self) is io.FileIO and sites.is_by(frame, Author.USER, Author.PACKAGE)
-        if not is_asked_for or len(args) > 3 or keywords.get("opener") or not (asker := outside.asker()):
-            return real(self, *args, **keywords)  # type: ignore[no-any-return]
-        real(self, *args, **keywords | {"opener": functools.partial(open_descriptor, *asker)})
-        return _serve(self)
-
-    # Only `setattr` reaches the slot by which a class is called, and a built-in one refuses that.
-    flags = ctypes.c_ulong.from_address(id(io.FileIO) + _WORDS_BEFORE_FLAGS * ctypes.sizeof(ctypes.c_void_p))
-    if flags.value != io.FileIO.__flags__:  # This build of Python lays out its classes otherwise.
-        return
-    flags.value &= ~_IMMUTABLE_TYPE
-    io.FileIO.__init__ = _open_raw  # type: ignore[method-assign, assignment]
-    flags.value |= _IMMUTABLE_TYPE
+    return opened
 
 
 def _open_bare(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
