@@ -117,6 +117,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F50](bugs/F50-client-with-two-connections.md): a replay emptied a file that had been stored by FTP.
 - [F51](bugs/F51-polled-socket.md): a task that had used Redis failed in its replay.
 - [F60](bugs/F60-child-of-a-threaded-actor.md): a process that a threaded actor forked ended with status 1.
+- [F71](bugs/F71-unbuffered-file-closed-too-soon.md): an unbuffered file that nobody kept was closed before it was read.
 - [F75](bugs/F75-entered-folder-came-back.md): a replay brought back the folders that a command had removed.
 - [F76](bugs/F76-array-appended-twice.md): an array was appended to a file twice.
 - [F77](bugs/F77-parquet-data-sets.md): a replay added to a Parquet data set again, and read it as it was by then.
