@@ -28,6 +28,8 @@ T = TypeVar("T")
 PATIENCE_S = 5.0
 # How often a strand looks at what it waits for, in case that was freed by a means that tells nobody.
 _LOOK_S = 1.0
+# How long a replay waits for a lock that a loop may be holding outside the turns.
+_LOOSE_PATIENCE_S = 0.1
 _NAME_BYTES = 8
 # How many places each `unrecorded` block has for its sleeps, between two points.
 _BLOCK_DEPTH = 1 << 40
@@ -326,7 +328,8 @@ class Strand:
             elif timeout == 0:
                 return False
             elif self._handed_over_in_this_request():
-                self._hand_over()
+                if not self._is_let_go_by_a_loop(is_ready):
+                    self._hand_over()
                 continue
             elif self.part.turns or self.is_finished:
                 self._insist(is_ready, patience_s)
@@ -338,6 +341,16 @@ class Strand:
                 # A little more, since the standard library subtracts to see whether any time is left.
                 self.waited_s = max(self.waited_s, until_s or 0.0) + 1e-6
                 return False
+
+    def _is_let_go_by_a_loop(self, is_ready: Callable[[], bool]) -> bool:
+        """A strand's own loop takes the lock that all executors share, for a moment and with no turn."""
+        clock = WakingClock()
+        while not is_ready():
+            is_any_running = any(it.is_outside and it is not self for it in list(self.turns.loose))
+            if not is_any_running or clock.elapsed_s() > _LOOSE_PATIENCE_S:
+                return is_ready()
+            self.doze(_LOOSE_PATIENCE_S / 200)
+        return True
 
     def _block(self, thing: object, is_ready: Callable[[], bool], timeout: float | None) -> float:
         """Returns how long it waited, which is negative if the time ran out."""

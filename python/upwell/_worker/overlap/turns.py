@@ -353,7 +353,7 @@ class Turns:
         That one is then given its next turn early. Returns whether there was one.
         """
         with self.mutex:
-            others = {it.name for it in self._queue if it in self.loose and it.thread}
+            others = {it.name for it in self._queue if it in self.loose and it.thread and not it.is_pooled}
             place = next((n for n, it in enumerate(self.script.turns) if it.strand in others), None) if others else None
             if place is None or self.holder is not strand:
                 return False
