@@ -6,10 +6,26 @@ What that code reads would otherwise take the place of what the step reads later
 from __future__ import annotations
 
 import importlib._bootstrap
+import threading
 from typing import Any
 
 from upwell._native import Recorder
 from upwell._recording import site_of
+
+
+class _Importers(threading.local):
+    """The branches that a thread has left for imports, outermost first."""
+
+    def __init__(self) -> None:
+        self.ids: list[int] = []
+
+
+_importers = _Importers()
+
+
+def importer() -> int | None:
+    """The branch for which the calling thread is importing, if it is."""
+    return _importers.ids[0] if _importers.ids else None
 
 
 def install() -> None:
@@ -24,10 +40,12 @@ def install() -> None:
         Recorder.set_paused(was_paused)
         if branch:
             self.upwell_outer = Recorder.enter(branch.sibling(site_of("import", self._name)))
+            _importers.ids.append(branch.id)
 
     def leave(self: Any, *args: Any) -> None:
         if hasattr(self, "upwell_outer"):
             Recorder.enter(self.upwell_outer)
+            _importers.ids.pop()
         real_exit(self, *args)
 
     manager.__enter__, manager.__exit__ = enter, leave

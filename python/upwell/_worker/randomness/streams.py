@@ -14,7 +14,7 @@ from typing import Any
 from upwell._native import GeneratorGuard, Recorder
 from upwell._process import process
 from upwell._recording import site_of
-from upwell._worker.inputs import branches, entropy, sites
+from upwell._worker.inputs import branches, entropy, importing, sites
 
 SEED_BYTES = 32
 _MAIN, _UNRECORDED = 0, -1
@@ -121,7 +121,7 @@ class Generator(abc.ABC):
             stream.state = None
         if branch in (_MAIN, _UNRECORDED):
             self._renew()
-        elif stream.is_new and (own := Recorder.branch()):
+        elif (stream.is_new or importing.importer() == _MAIN) and (own := Recorder.branch()):
             # The seed is the whole step's. Another attempt need not have this branch, if it is an import.
             branches.run_as(own.sibling(_MAIN), self._renew)
         if stream.seed:
