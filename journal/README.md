@@ -178,6 +178,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [L5](bugs/L5-skipped-checkpoint.md): a checkpoint was skipped on a short disk, and one death then killed the actor.
 - [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good. **Still open, in whole or in part.**
 - [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore. **Still open, in whole or in part.**
+- [L70](bugs/L70-executors-loops-given-early-turns.md): a threaded actor whose executor's jobs ran their own loops hung in its replay.
 - [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good.
 - [O1](bugs/O1-script-exit.md): a submitted script ended without Python's exit.
 - [O2](bugs/O2-interrupted-up.md): `upwell up` erased a cluster whose first `up` was interrupted.
