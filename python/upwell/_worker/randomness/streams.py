@@ -124,6 +124,7 @@ class Generator(abc.ABC):
         elif (stream.is_new or importing.importer() == _MAIN) and (own := Recorder.branch()):
             # The seed is the whole step's. Another attempt need not have this branch, if it is an import.
             branches.run_as(own.sibling(_MAIN), self._renew)
+            self.guard.mark()  # That took the mark away, and to set the seed is no draw.
         if stream.seed:
             self.set_seed(stream.seed + self.name.encode())
             stream.seed = None
