@@ -8,4 +8,7 @@
 
 **Tests.** `durability/broken_link_and_restart_stop_cluster.py`, and `no_broken_link_stops_a_recovery` in the coordinator.
 
+**Seen once since.** At `632c86f`, on an overloaded machine, the program got no answer in its 45 s, and kept no logs. The cause is not known. It did not recur in 96 more runs, in 32 with a node paused for up to
+3.5 s, or in over 140 restarts one after another. The program now prints its nodes' logs when it fails.
+
 **Cost.** The cluster waits out one election and the failure timeout first, about 3 s (not measured).

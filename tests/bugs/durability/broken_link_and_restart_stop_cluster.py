@@ -20,7 +20,10 @@ def main():
     power_off(hosts[0])
     hosts[0].join(address)
     time.sleep(5)
-    return differs(ask(address, BALANCE, 45), "100")
+    if is_wrong := differs(ask(address, BALANCE, 45), "100"):
+        for host in hosts:
+            print(f"Node {host.number}, running: {host.is_running()}", Path(host.log).read_text()[-8000:], sep="\n")
+    return is_wrong
 
 
 run(main)
