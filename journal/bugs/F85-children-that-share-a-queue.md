@@ -13,5 +13,5 @@ A first fix watched only queues, managers and `Value`, and so missed a `RawValue
 **Still open.** Work that is shared out by a bare semaphore, or by anything else that is not watched, can still be left out (`tests/bugs/files/children_share_work_by_a_semaphore.py`).
 Only to give no tape to any child that ran beside another is sure. Every set of independent children would then append twice, which is F34 again and far commoner, so the tapes were kept.
 
-The test for shared memory is too wide. Independent children append twice beside a `Barrier` or a `Value` that they never use. And `multiprocessing` keeps its heap mapped, so they do in every later task of that worker too.
+The test for shared memory is too wide. Independent children append twice beside a `Barrier` or a `Value` that they never use. At first they did in every later task of that worker too, since `multiprocessing` keeps its heap mapped. An empty heap is now passed over (`test_independent_processes_append_once_after_a_value_has_gone`).
 Before the test was widened, all of those appended once.

@@ -568,6 +568,27 @@ def test_a_process_that_had_ended_answers_again_and_changes_nothing_again(testbe
     assert [(folder / method / "log").read_text().split()[1:] for method in methods] == [["once"]] * 3
 
 
+def test_independent_processes_append_once_after_a_value_has_gone(testbed, folder):
+    def append(name, go):
+        go.wait()
+        with open(folder / name, "a") as file:
+            file.write("once")
+
+    def work():
+        context = multiprocessing.get_context("fork")
+        context.RawValue("i")
+        go = context.Event()
+        children = [context.Process(target=append, args=(name, go)) for name in "ab"]
+        for child in children:
+            child.start()
+        go.set()
+        for child in children:
+            child.join()
+
+    once(testbed, work)
+    assert [(folder / name).read_text() for name in "ab"] == ["once"] * 2
+
+
 @pytest.mark.parametrize("source", ["queue", "manager", "counter"])
 def test_processes_that_share_out_a_queue_in_another_way_write_what_they_say(testbed, folder, source):
     def write_shard(number, jobs, turns, shares, counter):

@@ -122,10 +122,17 @@ def _watch_connections(module: Any) -> None:
     sites.replace(module.Connection, "_recv_bytes", receive)
 
 
-def _shares_memory() -> bool:
+def _has_empty_heap() -> bool:
+    """`multiprocessing` keeps its heap mapped when the last `Value` in it has gone."""
+    heap = (module := sys.modules.get("multiprocessing.heap")) and module.BufferWrapper._heap
+    return bool(heap and heap._arenas and not any(heap._allocated_blocks.values()))
+
+
+def _shares_memory(had_empty_heap: bool) -> bool:
     """Other than a semaphore's, or the engine's own."""
+    harmless = [b"/sem.", b"/memfd:upwell", *([b"/pym-"] if had_empty_heap else [])]
     with open("/proc/self/maps", "rb") as maps:
-        return any(b" rw-s " in line and b"/sem." not in line and b"/memfd:upwell" not in line for line in maps)
+        return any(b" rw-s " in line and not any(name in line for name in harmless) for line in maps)
 
 
 def _log(tape: bytes, has_run_beside_another: bool) -> None:
@@ -140,7 +147,7 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
     """In the child. It leaves its tape at `path` if it has changed anything."""
     global _has_received
     del child.run
-    _has_received = False
+    _has_received, had_empty_heap = False, _has_empty_heap()
     when_imported("multiprocessing.connection", _watch_connections)
     if not _is_installed:  # It was not forked.
         for source in clocks, entropy, files, native_files, databases, commands, responses, http_clients:
@@ -158,5 +165,5 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
         if path and outside.count_saves() > saves and not handles.has_left_a_map and os.getpid() == pid:
             with unrecorded(), contextlib.suppress(OSError), open(path, "wb") as file:
                 made.sync(made.unsynced())
-                may_have_taken_work = _has_received or _shares_memory()
+                may_have_taken_work = _has_received or _shares_memory(had_empty_heap)
                 file.write(bytes(tape.take()) + (_TOOK_WORK if may_have_taken_work else _TOOK_NONE) + _END)
