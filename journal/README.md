@@ -223,6 +223,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R72](bugs/R72-re-entrant-loop-hangs.md): a replay hung once its loop had been made re-entrant.
 - [R73](bugs/R73-polling-loop-stalls-its-replay.md): a replay stood still for seconds in each call that had polled.
 - [R74](bugs/R74-loops-alarm-taken-for-input.md): an actor was ended because its own loop had read less of its alarm.
+- [R75](bugs/R75-fresh-seed-in-the-last-turn.md): an async actor was given a new seed before its replay had ended.
 - [R80](bugs/R80-waits-that-timed-out.md): a replay found finished the work that it had found unfinished.
 - [R81](bugs/R81-import-shifted-the-clock.md): an import in a replay took the times and random numbers of its step.
 - [R82](bugs/R82-order-of-locks.md): a task's threads filled a list in another order in its replay.

@@ -45,6 +45,10 @@ class Precedence:
     def has(self, name: bytes) -> bool:
         return name in self._scripted
 
+    def owes_a_replay(self) -> bool:
+        """Whether a call whose reply has been sent has yet to end again."""
+        return bool(self._to_replay or self._answered)
+
     def expect(self, call: bytes, *, was_answered: bool) -> None:
         """For the thread that takes orders."""
         if was_answered:

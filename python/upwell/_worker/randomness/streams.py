@@ -29,9 +29,12 @@ drawn: set[Generator] = set()
 def _is_actor_replaying() -> bool:
     """Whether any of an actor's threads or coroutines has yet to catch up, or may be drawing at this moment."""
     turns = process.actor and process.actor.background and process.actor.background.turns
-    return bool(
-        turns and (turns.script.turns or any(each.is_outside for each in list(turns.strands.values()) if each.thread))
-    )
+    if not turns:
+        return False
+    # A loop's last turn may hold many calls, and one that was not answered may draw ahead of one that was.
+    if turns.script.turns or turns.script.precedence.owes_a_replay():
+        return True
+    return any(each.part.readings or (each.thread and each.is_outside) for each in list(turns.strands.values()))
 
 
 class Stream:
