@@ -199,6 +199,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O17](bugs/O17-script-ends-by-signal.md): a submitted script that sent itself SIGTERM was run again. **Still open, in whole or in part.**
 - [O18](bugs/O18-probe-keeps-the-port.md): the probe of a free port could keep it.
 - [O70](bugs/O70-output-on-a-full-disk.md): a submitted script lost its last output on a full disk, or never ended.
+- [O150](bugs/O150-thread-cannot-close.md): a script's thread could not close what it had opened during an attempt at a snapshot.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
 - [R3](bugs/R3-result-of-another-call.md): a re-run was silently given the result of a different call.

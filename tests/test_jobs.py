@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import platform
 import signal
 import textwrap
 
@@ -300,15 +301,65 @@ def test_a_job_that_passes_on_a_sigterm_from_outside_is_recovered(shared_cluster
     assert shared_cluster.command("wait", job) == "done\n"
 
 
-def test_a_job_that_closes_all_descriptors_keeps_its_cluster(shared_cluster, tmp_path):
-    source = """
-        import os, upwell
-        double = upwell.remote(lambda data: data * 2)
+CLOSINGS = {
+    "closerange": "os.closerange(3, 1 << 16)",
+    "close in C": "list(map(libc.close, range(3, 256)))",
+    "close_range in C": "libc.close_range(3, 41, 0), libc.close_range(42, -1, 0)",
+    "closefrom in C": "libc.closefrom(3)",
+    "syscall in C": "libc.syscall(436, 3, -1, 0)",
+    "dup2 in C": "[libc.dup2(own, number) for number in range(own + 1, 256)], os.closerange(own, 256)",
+    "open": "list(map(open_and_close, range(3, 256)))",
+}
+
+
+@pytest.mark.parametrize("closing", CLOSINGS)
+def test_a_job_that_closes_all_descriptors_keeps_its_cluster(shared_cluster, tmp_path, closing):
+    source = f"""
+        import contextlib, ctypes, os, upwell
+        double, libc = upwell.remote(lambda data: data * 2), ctypes.CDLL(None)
+
+        def open_and_close(number):
+            with contextlib.suppress(OSError):
+                open(number, "rb", 0).close()
+
         for _ in range(3):
-            print(len(upwell.get(double.remote(upwell.put(bytes(1 << 20))))))
-            os.closerange(3, 1 << 16)
+            high = os.dup2(own := libc.dup(2), 200)
+            {CLOSINGS[closing]}
+            print(len(upwell.get(double.remote(upwell.put(bytes(1 << 20))))), libc.dup(own), libc.dup(high))
     """
-    assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == f"{2 << 20}\n" * 3
+    if closing != "closerange" and platform.machine() != "x86_64":
+        pytest.skip("there are no stubs here")
+    assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == f"{2 << 20} -1 -1\n" * 3
+
+
+def test_what_a_jobs_thread_opens_during_an_attempt_at_a_snapshot_can_be_closed(shared_cluster, tmp_path):
+    source = """
+        import _thread, os, queue, threading, time
+        from upwell._process import process
+        asked, opened = threading.Event(), queue.SimpleQueue()
+
+        class Meanwhile:
+            def before_snapshot(self):
+                asked.set()
+                while opened.empty():
+                    pass
+                return []
+
+            def after_snapshot(self, is_restored):
+                pass
+
+        _thread.start_new_thread(lambda: (asked.wait(), opened.put(os.pipe()), time.sleep(600)), ())
+        process.snapshot_hooks.append(Meanwhile())
+        os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "0"
+        while opened.empty():
+            pass
+        process.snapshot_hooks.pop()
+        reading, writing = opened.get()
+        os.close(writing)
+        os.set_blocking(reading, False)
+        print(os.read(reading, 1))
+    """
+    assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == "b''\n"
 
 
 def test_files_that_a_job_and_its_modules_leave_open_are_closed(shared_cluster, tmp_path):

@@ -40,6 +40,11 @@ A native handler now stands in front of Python's, and notes whether a stranger h
 
 Tests: five more cases of the same test. That of a SIGTERM from outside had the script send it by C's `kill`, and now sends it from outside. Cost: some 80 system calls as a worker starts, and as many for each of a script's snapshots.
 
+**Native code, or `open` given a bare number,** could still close the engine's descriptors, and the script then crashed at each attempt. The stubs of the C library now change the arguments of `close`, `close_range`, `closefrom`,
+`dup2`, `dup3` and `fdopen`, and of `syscall` for the first two, so that these pass over them (`python/src/noise/guard.rs`). A `close` in a library's own thread is left alone, for the reason in [O150](O150-thread-cannot-close.md).
+
+Test: six more cases of `test_a_job_that_closes_all_descriptors_keeps_its_cluster`. Cost: a look through some twenty numbers for each such call. Not measured.
+
 ## Still open
 
 A signal is taken for a kill from outside if its sender has gone, as a grandchild may have: `submit_reruns_script_that_a_gone_process_signals.py`. The kernel tells only its PID and its user, which
@@ -49,4 +54,5 @@ are all that it tells of an operator's `pkill` too, and after that the script mu
 - `perf_event_open` did name the sender. But it needs a ring for each core, since one for all is refused. An image cannot hold those, containers commonly forbid the call, and a service's filter of system calls may
   answer it by killing the process. That would put every script at risk, so it was not built in.
 
-Native code, or `open` given a bare number, can still close the engine's descriptors.
+The stubs do not reach a `close` that passes the C library by, as Go's does, and there are none but on x86-64 with glibc. The kernel has no way to pin a descriptor. A seccomp filter could refuse the call, but cannot be lifted, so it would
+refuse that number to every program that the script starts.

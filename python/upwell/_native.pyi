@@ -846,6 +846,8 @@ class Session:
 class Spooler:
     """A thread that copies two pipes, which must not block, to two files. It needs no interpreter."""
 
+    own_descriptors: list[int]
+
     def __new__(cls, descriptors: Sequence[tuple[int, int]]) -> Spooler: ...
     def stop(self) -> None:
         """Returns once all that was in the pipes is in the files."""
@@ -853,6 +855,10 @@ class Spooler:
     @staticmethod
     def listen_for_faults() -> None:
         """If this process comes to run a script, and crashes, the end of its output is sent to its follower."""
+
+    @staticmethod
+    def guard(descriptors: Sequence[int]) -> None:
+        """The C library then passes over these, and no others, when it is to close or replace them in this process."""
 
     def prepare_ending(
         self,

@@ -96,7 +96,7 @@ class Script:
         signal.signal(STOP_SIGNALS[0], lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
         _note_handlers()
         _stand_in_for_exits()
-        process.snapshot_hooks.append(_EngineDescriptors())
+        process.snapshot_hooks.append(_EngineDescriptors(self._output))
 
     def note_own_signal(self, number: int) -> None:
         """A script that passes on a signal from outside has not chosen to end. Its machine may be going down."""
@@ -210,15 +210,17 @@ class Script:
 class _EngineDescriptors:
     """Those that the script did not open, which it cannot close or replace."""
 
-    def __init__(self) -> None:
+    def __init__(self, output: Output) -> None:
         from upwell._worker.inputs import sites
 
-        self._scripts = {0, 1, 2}
+        self._output, self._scripts = output, {0, 1, 2}
+        self._certain: set[int] | None = None
+        """During an attempt at a snapshot while the script's threads run on, and may open more."""
         self.after_snapshot(is_restored=False)
         real_close, real_close_range, real_dup2, real_fdopen = os.close, os.closerange, os.dup2, os.fdopen
 
         def close(fd: int) -> None:
-            if not self._is_kept(fd) or _is_called_by_engine():
+            if not self._is_kept(fd) or (_is_called_by_engine() and self._let_go(fd)):
                 real_close(fd)
 
         def close_range(low: int, high: int, /) -> None:
@@ -229,14 +231,14 @@ class _EngineDescriptors:
             real_close_range(low, high)
 
         def dup2(fd: int, fd2: int, inheritable: bool = True) -> int:
-            if not self._is_kept(fd2) or _is_called_by_engine():
+            if not self._is_kept(fd2) or (_is_called_by_engine() and self._let_go(fd2)):
                 return real_dup2(fd, fd2, inheritable)
             if _identity(fd) != _identity(os.devnull):  # That is another way to close it.
                 raise OSError(errno.EBADF, f"Descriptor {fd2} is Upwell's own. Take one below {FIRST_OF_ENGINE}")
             return fd2
 
         def fdopen(fd: int, *args: Any, **keywords: Any) -> Any:
-            if isinstance(fd, int) and self._is_kept(fd) and not _is_called_by_engine():
+            if isinstance(fd, int) and self._is_kept(fd) and not (_is_called_by_engine() and self._let_go(fd)):
                 raise OSError(errno.EBADF, os.strerror(errno.EBADF))
             return real_fdopen(fd, *args, **keywords)
 
@@ -246,14 +248,32 @@ class _EngineDescriptors:
 
     def _is_kept(self, descriptor: int) -> bool:
         """The engine may have closed it since, and the number may now be the script's."""
-        return process.is_script and descriptor in self._engines and _identity(descriptor) == self._engines[descriptor]
+        known = self._engines.get(descriptor)
+        return process.is_script and known is not None and _identity(descriptor) == known
+
+    def _let_go(self, descriptor: int) -> bool:
+        self._engines.pop(descriptor, None)
+        Spooler.guard(list(self._engines))
+        return True
 
     def before_snapshot(self) -> list[int]:
-        self._scripts = {it for it in _open_descriptors() if not self._is_kept(it)}
+        from upwell._worker.snapshots.moments import busy_thread
+
+        kept = {it for it in list(self._engines) if self._is_kept(it)}
+        self._scripts, self._certain = _open_descriptors() - kept, kept if busy_thread(()) else None
+        if self._certain is None:
+            self._keep(set())
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
-        self._engines = {it: _identity(it) for it in _open_descriptors() - self._scripts}
+        if self._certain is None or is_restored:
+            self._keep(_open_descriptors() - self._scripts)
+        else:
+            self._keep({*self._certain, *self._output.spoolers_descriptors})
+
+    def _keep(self, descriptors: set[int]) -> None:
+        self._engines = {it: _identity(it) for it in descriptors}
+        Spooler.guard(list(self._engines))
 
 
 @unrecorded()

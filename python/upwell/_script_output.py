@@ -144,6 +144,10 @@ class Output:
         self._start()
         process.snapshot_hooks.append(self)
 
+    @property
+    def spoolers_descriptors(self) -> list[int]:
+        return self._spooler.own_descriptors
+
     def end(self, status: int, is_orderly: bool, successor: ObjectRef[Ending] | None) -> NoReturn:
         self._stop_relaying()
         self._prepare_ending(successor)

@@ -5,7 +5,7 @@
 //!
 //! A library may make these calls in a signal's handler or in its allocator, so they are only noted, without a lock.
 
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, c_int, c_long, c_void};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 use pyo3::ffi;
 use upwell_client::footprint;
 
-use super::{acts, writes};
+use super::{acts, guard, writes};
 
 const MAX_CALLERS: usize = 256;
 
@@ -50,6 +50,11 @@ pub enum Function {
     OpenAt,
     OpenStream,
     Close,
+    CloseStream,
+    CloseRange,
+    CloseFrom,
+    Adopt,
+    Dup,
     ChangeFolder,
     Send,
     Kill,
@@ -85,7 +90,8 @@ pub fn set_ignored(is_ignored_now: bool) -> bool {
 
 /// Runs just ahead of the function itself. It leaves `errno` alone.
 #[allow(dead_code, reason = "as for `Function`")]
-pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller: usize) {
+pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], caller: usize) {
+    spare_engines_descriptors(function, arguments);
     match function {
         // The engine logs what it changes, and is ignored meanwhile.
         Function::ChangeFolder if !is_ignored() => return footprint::note_act(),
@@ -96,8 +102,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller
         _ => {}
     }
     // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
-    // SAFETY: it only reads a key of the thread's.
-    let counts = || !is_ignored() && !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null();
+    let counts = || !is_ignored() && is_pythons_thread();
     let draw = |flags: usize| if flags as u32 == 0 { MADE_NOISE | MAY_HAVE_POOL } else { MADE_NOISE };
     let mut deeds = match function {
         Function::GetRandom => draw(arguments[2]),
@@ -107,7 +112,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller
         Function::Open if counts() => handle_open(arguments[0], arguments[1] as c_int),
         Function::OpenAt if counts() => handle_open(arguments[1], arguments[2] as c_int),
         Function::OpenStream if counts() => handle_open(arguments[0], flags_of_mode(arguments[1])),
-        Function::Close if (writes::has_updated() || writes::holds_lock()) && counts() => {
+        Function::Close | Function::CloseStream if (writes::has_updated() || writes::holds_lock()) && counts() => {
             return writes::handle_close();
         }
         Function::Generator => MADE_NOISE,
@@ -123,6 +128,29 @@ pub extern "C" fn handle_call(function: Function, arguments: &[usize; 6], caller
     if let Some(caller) = (deeds != 0).then(|| CALLERS.iter().find(claim)).flatten() {
         caller.deeds.fetch_or(deeds, Relaxed);
         HAS_NEWS.store(true, Relaxed);
+    }
+}
+
+fn is_pythons_thread() -> bool {
+    // SAFETY: it only reads a key of the thread's.
+    !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null()
+}
+
+fn spare_engines_descriptors(function: Function, arguments: &mut [usize; 6]) {
+    let (function, arguments) = match (function, arguments[0] as c_long) {
+        (Function::Syscall, libc::SYS_close) => (Function::Close, &mut arguments[1..]),
+        (Function::Syscall, libc::SYS_close_range) => (Function::CloseRange, &mut arguments[1..]),
+        _ => (function, &mut arguments[..]),
+    };
+    let Some(arguments) = arguments.first_chunk_mut::<3>() else { return };
+    match (function, arguments) {
+        // What a library's own thread opens during a snapshot cannot be told from what the engine does.
+        (Function::Close, [number, ..]) if is_pythons_thread() => guard::handle_close(number),
+        (Function::CloseRange, range) => guard::handle_range(range),
+        (Function::CloseFrom, [first, ..]) => _ = guard::handle_close_range(first, u32::MAX),
+        (Function::Adopt, [number, ..]) => guard::handle_adoption(number),
+        (Function::Dup, [from, onto, _]) => guard::handle_dup(from, onto),
+        _ => {}
     }
 }
 

@@ -3,6 +3,7 @@
 mod acts;
 mod addresses;
 mod draws;
+pub mod guard;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
 pub mod writes;

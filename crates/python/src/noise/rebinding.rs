@@ -45,7 +45,7 @@ macro_rules! stub {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 34] = [
+static STUBS: [Stub; 39] = [
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
@@ -55,7 +55,12 @@ static STUBS: [Stub; 34] = [
     stub!(C, c"__open_2", Open),
     stub!(C, c"openat", OpenAt),
     stub!(C, c"close", Close),
-    stub!(C, c"fclose", Close),
+    stub!(C, c"fclose", CloseStream),
+    stub!(C, c"close_range", CloseRange),
+    stub!(C, c"closefrom", CloseFrom),
+    stub!(C, c"fdopen", Adopt),
+    stub!(C, c"dup2", Dup),
+    stub!(C, c"dup3", Dup),
     stub!(C, c"mkdir", ChangeFolder),
     stub!(C, c"mkdirat", ChangeFolder),
     stub!(C, c"mkdtemp", ChangeFolder),

@@ -102,6 +102,8 @@ impl Stream {
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Spooler {
     descriptors: [(RawFd, RawFd); 2],
+    #[pyo3(get)]
+    own_descriptors: Vec<RawFd>,
     running: Mutex<Option<(io::PipeWriter, JoinHandle<[Stream; 2]>)>>,
 }
 
@@ -114,8 +116,10 @@ impl Spooler {
         let [out, err] =
             descriptors.map(|(pipe, file)| io::Result::Ok(Stream { pipe: copy(pipe)?, file: copy(file)? }));
         let (streams, (bell, rope)) = ([out?, err?], io::pipe()?);
+        let copies = streams.iter().flat_map(|it| [it.pipe.as_raw_fd(), it.file.as_raw_fd()]);
+        let own_descriptors = copies.chain([bell.as_raw_fd(), rope.as_raw_fd()]).collect();
         let thread = thread::Builder::new().name("upwell-spool".into()).spawn(move || spool(streams, &bell))?;
-        Ok(Spooler { descriptors, running: Mutex::new(Some((rope, thread))) })
+        Ok(Spooler { descriptors, own_descriptors, running: Mutex::new(Some((rope, thread))) })
     }
 
     fn stop(&self) {
@@ -165,6 +169,11 @@ impl Spooler {
     #[staticmethod]
     fn note_handler(signal: libc::c_int) {
         traps::note_handler(signal);
+    }
+
+    #[staticmethod]
+    fn guard(descriptors: Vec<RawFd>) {
+        crate::noise::guard::keep(descriptors);
     }
 
     #[staticmethod]
