@@ -179,6 +179,13 @@ def test_what_c_code_and_subprocesses_write_reaches_the_script():
     assert re.fullmatch(r"\(noisy pid=\d+\) err\n", done.stderr)
 
 
+def test_a_worker_that_is_slow_to_start_is_not_reported(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text("import os, time; time.sleep(3.5 * ('UPWELL_SOCKET' in os.environ))")
+    source = "import upwell; print(upwell.get(upwell.remote(lambda: 1).remote()))"
+    done = run_script(source, env=os.environ | {"PYTHONPATH": str(tmp_path)})
+    assert (done.stdout, done.stderr) == ("1\n", "")
+
+
 def test_values_beyond_the_stores_size_spill_and_come_back():
     upwell.init(num_cpus=1, object_store_memory=32 << 20)
     refs = [put(numpy.full(1 << 19, n)) for n in range(40)]

@@ -33,6 +33,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// How long to wait for any worker before asking again. It doubles while none comes.
 const FIRST_PATIENCE: Duration = Duration::from_secs(3);
+/// A busy machine can take many seconds to start Python, and that is nothing to tell the user of.
+const NOTABLE_PATIENCE: Duration = Duration::from_secs(24);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Template {
@@ -113,11 +115,10 @@ impl Template {
         }
         let running = match self.running.take() {
             Some(running) => {
-                warn!(
-                    "{} worker(s) did not connect within {:?}; asking again",
-                    self.owed.values().sum::<usize>(),
-                    self.patience
-                );
+                if self.patience >= NOTABLE_PATIENCE {
+                    let count: usize = self.owed.values().sum();
+                    warn!("{count} worker(s) did not connect within {:?}; asking again", self.patience);
+                }
                 self.patience = (self.patience * 2).min(LONGEST_PATIENCE);
                 running
             }
