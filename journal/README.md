@@ -142,7 +142,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G14](bugs/G14-gpu-actor-goes-on-from-other-weights.md): an actor with a GPU went on from other weights than it had acknowledged. **Still open, in whole or in part.**
 - [G20](bugs/G20-joblib-counts-an-old-batch.md): after a failed call, a reused `joblib.Parallel` could raise `AttributeError`.
 - [G60](bugs/G60-pool-forgets-between-chunks.md): a `Pool`'s functions began each chunk afresh.
-- [G70](bugs/G70-pool-splits-a-sentinel.md): a `Pool`'s process had two copies of one object. **Still open, in whole or in part.**
+- [G70](bugs/G70-pool-splits-a-sentinel.md): a `Pool`'s process had two copies of one object.
 - [G71](bugs/G71-lent-group-loses-its-other-bundles.md): a group that had given room back lost its other bundles too.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**

@@ -12,7 +12,15 @@ What its own code loads is left as it was pickled. A pool with an initialiser ca
 
 **Cost.** The mapped function is pickled once more for each chunk. With an initialiser, so are the globals of a chunk that brings a new name. Not measured.
 
-## Still open
+## With an initialiser
 
-With an initialiser, two globals that share an object stay apart if each first came without the other: `pool_with_initializer_splits_a_sentinel.py`. The copying does not help, since nothing showed that they were one
-until both were in use, and either may be held by what the initialiser has set. Nor does it reach a closure's variables.
+Two globals that share an object stayed apart if each first came without the other. So what an initialiser put in `CACHE` was not in `SETTINGS["cache"]`. Nor did the copying reach a closure's variables, or a built-in method
+such as `CACHE.get`.
+
+Only the driver can see that two objects are one. It now gives a label to each object in a global, a named function or a class's attribute, and sends the labels along when a process first gets that name
+(`util/multiprocessing/labels.py`). The copying is by a pickle, and takes in closures. Sixteen functions, mapped in fifteen orders, then gave what the standard library's pool gives. Fourteen of them had not.
+
+**Test.** `tests/bugs/extras/pool_with_initializer_splits_a_sentinel.py`.
+
+**Cost.** Only with an initialiser: the driver pickles the function once more for each chunk, and each global twice more in all, and keeps what it has labelled for as long as the pool. With a global of 50,000 rows a first map took 2.2 s
+for 1.6 s, and 3,000 small chunks 3.1 s as before (*measured* once, at a load of 90).

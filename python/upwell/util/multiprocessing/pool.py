@@ -19,6 +19,7 @@ from upwell._objects import get, put, wait
 from upwell._submission import batch
 from upwell.actor import kill
 from upwell.util.multiprocessing import scopes
+from upwell.util.multiprocessing.labels import Labeller
 from upwell.util.multiprocessing.results import AsyncResult, OrderedIMapIterator, UnorderedIMapIterator
 from upwell.util.multiprocessing.results import PoolTaskError as PoolTaskError
 
@@ -34,12 +35,12 @@ _CHUNKS_PER_PROCESS = 4
 class PoolActor:
     """One with an initialiser is restored from an image or by a replay, since what that sets up is in no instance."""
 
-    def __init__(self, setup: list[ObjectRef[tuple[Function, tuple[Any, ...]]]]) -> None:
+    def __init__(self, setup: list[ObjectRef[tuple[Function, tuple[Any, ...], dict[int, Any]]]]) -> None:
         self._is_set_up = bool(setup)
         scopes.share(follows_driver=not setup)
         if setup:
-            initializer, initargs = get(setup[0])
-            scopes.settle(initializer)(*initargs)
+            initializer, initargs, labelled = get(setup[0])
+            scopes.settle(initializer, labelled)(*initargs)
         scopes.await_chunk()
 
     def __getstate__(self) -> dict[str, Any]:
@@ -50,8 +51,10 @@ class PoolActor:
     def __setstate__(self, state: dict[str, Any]) -> None:
         PoolActor.__init__(self, [])
 
-    def run(self, func: Function, calls: list[Iterable[Any]], kwargs: dict[str, Any]) -> list[Any]:
-        func, outcomes = scopes.settle(func), []
+    def run(
+        self, func: Function, calls: list[Iterable[Any]], kwargs: dict[str, Any], labelled: dict[int, Any]
+    ) -> list[Any]:
+        func, outcomes = scopes.settle(func, labelled), []
         for args in calls:
             try:
                 outcomes.append(func(*args, **kwargs))
@@ -88,7 +91,11 @@ class Pool:
         # A finished call's reply is kept, whatever a replay of it gives.
         options = {"scheduling_strategy": "SPREAD", "on_divergence": "warn"} | (ray_remote_args or {})
         self._class: Any = remote(PoolActor).options(**options)
-        self._setup = [put((initializer, tuple(initargs or ())))] if initializer else []
+        self._labeller = Labeller()
+        labelled, self._sent_first = self._labeller.label(initializer, frozenset())
+        self._sent = [self._sent_first] * size
+        """The names that each process has, if there is an initialiser."""
+        self._setup = [put((initializer, tuple(initargs or ()), labelled))] if initializer else []
         self._chunks_per_life = maxtasksperchild or math.inf
         self._turns = itertools.cycle(range(size))
         self._lock = threading.RLock()
@@ -216,12 +223,13 @@ class Pool:
     def _submit(self, func: Function, calls: list[Any], kwargs: dict[str, Any]) -> Chunk:
         with self._lock:
             place = next(self._turns)
-            actor, count = self._actor_pool[place]
+            (actor, count), sent = self._actor_pool[place], self._sent[place]
             if count >= self._chunks_per_life:
                 self._retire(actor)
-                actor, count = self._class.remote(self._setup), 0
-            chunk: Chunk = actor.run.remote(func, calls, kwargs)
-            self._actor_pool[place] = actor, count + 1
+                actor, count, sent = self._class.remote(self._setup), 0, self._sent_first
+            labelled, sent = self._labeller.label(func, sent) if self._setup else ({}, sent)
+            chunk: Chunk = actor.run.remote(func, calls, kwargs, labelled)
+            self._actor_pool[place], self._sent[place] = (actor, count + 1), sent
             return chunk
 
     def _retire(self, actor: Any) -> None:

@@ -8,15 +8,16 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import io
+import pickle
 import threading
 import types
 import weakref
-from copy import deepcopy
 from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from upwell._native import digest
+from upwell._native import ObjectRef, digest
 from upwell._process import process
 from upwell._serialization import Pickler
 
@@ -24,6 +25,10 @@ _make_function = cloudpickle._make_function
 _fill_function = cloudpickle._function_setstate
 _fill_class = cloudpickle._class_setstate
 _reduce_class = cloudpickle._dynamic_class_reduce
+
+_State = tuple[Any, Any, dict[str, Any], list[Any]]
+"""A function's defaults of both kinds, its attributes, and what its closure holds."""
+_UNCOPIED = type, types.FunctionType, types.ModuleType, ObjectRef
 
 _unfilled: weakref.WeakSet[type] = weakref.WeakSet()
 
@@ -33,6 +38,7 @@ class _Arrivals(threading.local):
 
     def __init__(self) -> None:
         self.functions: list[types.FunctionType] = []
+        self.unnamed: list[types.FunctionType] = []
         self.names: list[tuple[Any, str, Any]] = []
         """Each with its module's globals or its class, and its value."""
         self.is_for_chunk = False
@@ -61,8 +67,10 @@ class _Scopes:
         self._chunk = 0
         self._firsts: dict[Any, _Look] = {}
         """If there is an initialiser, at the value with which each name first came."""
+        self._labelled: dict[int, Any] = {}
+        """And this process's own copy of each object to which the driver has given a label."""
 
-    def settle(self, mapped: Any) -> Any:
+    def settle(self, mapped: Any, labelled: dict[int, Any]) -> Any:
         self.arrivals.is_for_chunk = False
         self._chunk += 1
         functions = {(it.__code__, it.__qualname__): it for it in self.arrivals.functions}
@@ -75,7 +83,7 @@ class _Scopes:
             origins = {key: (look.digest, self._chunk) for key, look in looks.items()}
         news = {key for key, (_, chunk) in origins.items() if chunk == self._chunk}
         if not self.follows_driver:
-            self._rejoin(names, {key: (it, looks[key]) for key, it in functions.items() if key in news})
+            self._rejoin(names, [it for key, it in functions.items() if key in news] + self.arrivals.unnamed, labelled)
         self._functions.update({key: it for key, it in functions.items() if key in news})
         originals = {id(it): self._original_of(it) for it in functions.values()}
         for key in values:
@@ -99,32 +107,40 @@ class _Scopes:
         pairs = ((part, origins[key][1]) for key, look in looks.items() for part in look.parts)
         return any(chunks.setdefault(part, chunk) != chunk for part, chunk in pairs)
 
-    def _rejoin(self, names: dict[Any, tuple[Any, Any]], functions: dict[Any, tuple[Any, _Look]]) -> None:
+    def _rejoin(
+        self, names: dict[Any, tuple[Any, Any]], functions: list[types.FunctionType], labelled: dict[int, Any]
+    ) -> None:
         """Has what is new refer to the objects that are here already, since what an initialiser has set must stay."""
-        if not functions and names.keys() <= self._firsts.keys():
+        states = [(it, state) for it in functions if _may_share(state := _state_of(it))]
+        if not states and not labelled and names.keys() <= self._firsts.keys():
             return
         looks = {key: self._look_at(value) for key, (_, value) in names.items()}
-        new = {key: look for key, look in looks.items() if key not in self._firsts}
-        own: dict[int, Any] = {}
+        new = [key for key in names if key not in self._firsts]
+        own = {id(it): self._labelled[label] for label, it in labelled.items() if label in self._labelled}
         for key, look in looks.items():
-            if key not in new and self._firsts[key].digest == look.digest:
-                own.update(zip(look.parts, self._firsts[key].parts.values(), strict=False))
-        if any(own.keys() & look.parts.keys() for look in [*new.values(), *(look for _, look in functions.values())]):
-            for key in new:
+            if key in self._firsts and self._firsts[key].digest == look.digest:
+                own = dict(zip(look.parts, self._firsts[key].parts.values(), strict=False)) | own
+        parts = {at: it for key in new for at, it in looks[key].parts.items()}
+        parts |= parts_of([state for _, state in states], self.classes)
+        if any(own.get(at, it) is not it for at, it in parts.items()):
+            values = [names[key][1] for key in new]
+            with contextlib.suppress(Exception):
+                values, states, copies = _copy((values, states, list(parts.values())), own)
+                own |= zip(parts, copies, strict=True)
+            for key, copy in zip(new, values, strict=True):
                 (owner, value), name = names[key], key[1]
                 with contextlib.suppress(Exception):
                     if (owner if type(owner) is dict else vars(owner))[name] is value:
-                        _assign(owner, name, deepcopy(value, own))
-            for function, _ in functions.values():
-                for name in "__defaults__", "__kwdefaults__":
-                    with contextlib.suppress(Exception):
-                        setattr(function, name, deepcopy(getattr(function, name), own))
-        for key, look in new.items():
-            self._firsts[key] = look._replace(parts={at: own.get(at, it) for at, it in look.parts.items()})
+                        _assign(owner, name, copy)
+            for function, state in states:
+                _set_state(function, state)
+        for key in new:
+            self._firsts[key] = looks[key]._replace(parts={at: own.get(at, it) for at, it in looks[key].parts.items()})
+        self._labelled.update({label: own.get(id(it), it) for label, it in labelled.items()})
 
     def _may_replace(self, value: Any) -> bool:
         """A function of the module itself is code, and not state. A notebook may have defined it anew."""
-        return self.follows_driver or (_has_name(value) and not value.__closure__)
+        return self.follows_driver or (has_name(value) and not value.__closure__)
 
     def _original_of(self, copy: Any) -> Any:
         """The copy may be called too, so it is given the same state."""
@@ -141,15 +157,53 @@ class _Scopes:
     def _look_at(self, value: Any, *, skips_named: bool = False) -> _Look:
         with contextlib.suppress(Exception):
             pickler = _OwnPartPickler(self.classes, skips_named)
-            its_digest, memo = digest(pickler.payload(value)), sorted(pickler.memo.copy().values())
-            return _Look(its_digest, {id(it): it for _, it in memo if self._has_identity(it)})
+            return _Look(digest(pickler.payload(value)), pickler.parts())
         return _Look(None, {})
 
-    def _has_identity(self, value: Any) -> bool:
-        kind: Any = type(value)
-        if kind.__hash__ not in (None, object.__hash__):
-            return kind in self.classes
-        return not issubclass(kind, type | types.ModuleType | types.FunctionType)
+
+def parts_of(value: Any, classes: dict[type, int]) -> dict[int, Any]:
+    with contextlib.suppress(Exception):
+        pickler = _OwnPartPickler(classes, skips_named=False)
+        pickler.payload(value)
+        return pickler.parts()
+    return {}
+
+
+def _state_of(function: types.FunctionType) -> _State:
+    cells = list(map(cloudpickle._get_cell_contents, function.__closure__ or ()))
+    return function.__defaults__, function.__kwdefaults__, vars(function), cells
+
+
+def _set_state(function: types.FunctionType, state: _State) -> None:
+    function.__defaults__, function.__kwdefaults__, function.__dict__, cells = state
+    for cell, contents in zip(function.__closure__ or (), cells, strict=True):
+        if contents is not cloudpickle._empty_cell_value:
+            cell.cell_contents = contents
+
+
+def _may_share(state: _State) -> bool:
+    defaults, keywords, attributes, cells = state
+    values = *(defaults or ()), *(keywords or {}).values(), *attributes.values(), *cells
+    return not all(isinstance(it, _UNCOPIED) or type(it) in (types.NoneType, bool, int, float, str) for it in values)
+
+
+def _copy(value: Any, replacements: dict[int, Any]) -> Any:
+    """By a pickle, since `deepcopy` would leave a built-in method with the object that it had."""
+    kept: list[Any] = []
+
+    class Writer(Pickler):
+        def persistent_id(self, obj: Any) -> int | None:
+            if id(obj) not in replacements and not isinstance(obj, _UNCOPIED):
+                return None
+            kept.append(replacements.get(id(obj), obj))
+            return len(kept) - 1
+
+    class Reader(pickle.Unpickler):
+        def persistent_load(self, place: int) -> Any:
+            return kept[place]
+
+    _, pieces, buffers, _ = Writer().payload(value)
+    return Reader(io.BytesIO(b"".join(pieces)), buffers=buffers).load()
 
 
 def _assign(owner: Any, name: str, value: Any) -> None:
@@ -169,13 +223,21 @@ class _OwnPartPickler(Pickler):
     def reducer_override(self, obj: Any) -> Any:
         if isinstance(obj, type) and obj in self._classes:
             return int, (self._classes[obj],)
-        if self._skips_named and _has_name(obj):
+        if self._skips_named and has_name(obj):
             return int, ()
         reduced = super().reducer_override(obj)
         if type(obj) is not types.FunctionType or reduced is NotImplemented:
             return reduced
-        cells = list(map(cloudpickle._get_cell_contents, obj.__closure__ or ()))
-        return list, ([obj.__code__],), [obj.__defaults__, obj.__kwdefaults__, vars(obj), cells]
+        return list, ([obj.__code__],), list(_state_of(obj))
+
+    def parts(self) -> dict[int, Any]:
+        return {id(it): it for _, it in sorted(self.memo.copy().values()) if self._has_identity(it)}
+
+    def _has_identity(self, value: Any) -> bool:
+        kind: Any = type(value)
+        if kind.__hash__ not in (None, object.__hash__):
+            return kind in self._classes
+        return not issubclass(kind, type | types.ModuleType | types.FunctionType)
 
 
 _of_actors: weakref.WeakKeyDictionary[Any, _Scopes] = weakref.WeakKeyDictionary()
@@ -192,9 +254,9 @@ def share(*, follows_driver: bool) -> None:
         setattr(cloudpickle, stand_in.__name__, stand_in)
 
 
-def settle(mapped: Any = None) -> Any:
+def settle(mapped: Any, labelled: dict[int, Any]) -> Any:
     """Before any of the user's code is run. Returns this process's own copy of the function."""
-    return own.settle(mapped) if (own := _own()) else mapped
+    return own.settle(mapped, labelled) if (own := _own()) else mapped
 
 
 def await_chunk() -> None:
@@ -229,7 +291,7 @@ def _fill_function_in_scope(function: types.FunctionType, state: tuple[dict[str,
     new = {name: it for name, it in values.items() if name not in scope}
     _fill_function(function, (attributes, slots | {"__globals__": new}))
     own.arrivals.names += [(scope, name, it) for name, it in values.items()]
-    own.arrivals.functions += [function] * _has_name(function)
+    (own.arrivals.functions if has_name(function) else own.arrivals.unnamed).append(function)
 
 
 @functools.wraps(_fill_class)
@@ -264,6 +326,6 @@ def _fill_if_new(cls: type, state: Any) -> None:
         cloudpickle._class_setstate(cls, state)
 
 
-def _has_name(value: Any) -> bool:
+def has_name(value: Any) -> bool:
     """As the standard library's pool needs. Any other function is a value, and is new each time that it comes."""
     return type(value) is types.FunctionType and "<" not in value.__qualname__
