@@ -233,6 +233,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R86](bugs/R86-told-of-an-event-that-was-not-set.md): a replay was told that an event was set, and it never was.
 - [R87](bugs/R87-threads-name-as-a-key.md): a replay's work used what belonged to another thread.
 - [R96](bugs/R96-harmless-calls-each-saved.md): harmless calls each waited for an image.
+- [R110](bugs/R110-new-seed-ahead-of-anothers-call.md): an async actor was given a new seed ahead of a call that rested on the old one.
+- [R111](bugs/R111-method-that-locks-ran-without-turns.md): a threaded actor died in its replay because its method took a lock.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**

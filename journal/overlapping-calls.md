@@ -72,8 +72,8 @@ The aim was to lose no more than a tenth, and six of these miss it. A plain call
 twice about 120 µs more, and work made of library calls under a millisecond long overlaps less.
 
 The first version, `a0281da`, was worse: 2,400 and 580 on the two threaded NumPy rows, and 10,200 on empty async calls, in single runs. Each preemption waited for two ticks of
-the monitor, and the thread that takes orders fought the loop for a lock on every call. Now a method that has been seen to do long work and then take a lock does that work
-with no turn at all. That gives up exactness for races in that stretch, on the evidence that its author locks what is shared.
+the monitor, and the thread that takes orders fought the loop for a lock on every call. Then a method that had been seen to do long work and then take a lock did that work
+with no turn at all. That gave up exactness for races in that stretch, and [has since been undone](bugs/R111-method-that-locks-ran-without-turns.md).
 
 ## Wrong guesses
 

@@ -68,8 +68,6 @@ def _intercept_lock(kind: Any, turns: Turns, is_free: Callable[[Any], bool]) -> 
         strand = here.strand
         if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
             return take(lock, blocking, timeout)  # type: ignore[no-any-return]
-        if strand.preempted_at and strand.point == (0, 0) and strand.is_pooled and not strand.thread:
-            turns.private_methods.add(strand.label)
         strand.reach(request, may_yield=True)
         try:
             if not strand.part.turns and take(lock, False):

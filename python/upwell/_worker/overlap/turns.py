@@ -94,8 +94,6 @@ class Turns:
         """By the `id` of what they wait for."""
         self.loose: set[Strand] = set()
         """Those that may show others what they have read without having had a turn."""
-        self.private_methods: set[str] = set()
-        """Those that begin with long work and then take a lock, which shows that the work itself needs none."""
         self._early: tuple[Strand, int] | None = None
         """The last to have been given a turn early, and the number of that."""
         self._activity = Activity()
@@ -110,8 +108,6 @@ class Turns:
         strand = Strand(self, run.id, "__init__" if run.kind == "constructor" else run.label, is_pooled=bool(lane))
         strand.is_finished = run.finished and not self.script.is_abandoned
         strand.begin(lane)
-        if strand.label in self.private_methods:
-            self.set_free(strand)
 
     def take(self, strand: Strand, kind: int, detail: Any = None, *, is_mark: bool = False) -> Any:
         """Waits for a turn. Returns `detail`, or what stood for that in the run which is being replayed.

@@ -15,12 +15,15 @@ from upwell._native import GeneratorGuard, Recorder
 from upwell._process import process
 from upwell._recording import site_of
 from upwell._worker.inputs import branches, entropy, importing, sites
+from upwell._worker.overlap.spawning import here
 
 SEED_BYTES = 32
 _MAIN, _UNRECORDED = 0, -1
 """In place of a branch. The second is for the threads that have none."""
 _MAX_RESTING = 4096
 """The states of no more branches are kept. One that draws again after so many others have is given a new seed."""
+_NO_NEW_SEED = b""
+"""Recorded by an async actor's call, since another may draw after it in the same turn, and then show its number."""
 
 drawn: set[Generator] = set()
 """Those that the running task has used."""
@@ -153,8 +156,10 @@ class Generator(abc.ABC):
         stream = self._stream
         if seed := Recorder.recall(site):
             stream.seed, stream.is_stale = seed, True
-        elif stream.is_new or (stream.is_stale and self._may_draw_afresh()):
+        elif seed is None and (stream.is_new or (stream.is_stale and self._may_draw_afresh())):
             stream.seed, stream.is_stale = entropy.draw(site, SEED_BYTES), False
+        elif seed is None and here.strand and here.strand.loop:
+            Recorder.record(site, _NO_NEW_SEED)
         stream.is_new = False
 
     def _is_in_chosen_state(self) -> bool:
