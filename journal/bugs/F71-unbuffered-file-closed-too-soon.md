@@ -4,7 +4,7 @@
 
 **Cause.** The recorder's methods are set on the raw file, and do not refer to it, since a cycle would put off its closing. So it was garbage as soon as the method had been looked up.
 
-**Fix.** Once a step has been given a raw file, the class binds those methods to it at each lookup (`_worker/inputs/files.py`).
+**Fix.** Once a step has been given a raw file, the class binds those methods to it at each lookup (`_worker/inputs/raw_files.py`).
 
 **Test.** `tests/bugs/files/unbuffered_file_is_closed_too_soon.py`.
 

@@ -4,14 +4,20 @@
 
 **Cause.** [F34](F34-joined-process.md) gave each child that had ended a tape, so its file was left as it was. But the replay shared the items out in another way, and the others wrote theirs anew.
 
-**Fix.** A child that has run beside another leaves no tape if it has read from one of `multiprocessing`'s connections, or has any writable shared memory (`_worker/inputs/processes.py`). It is run again in full, and so appends twice, as [F11](F11-children-run-again.md) says.
+**Fix.** A child that has run beside another leaves no tape if it may have heard from one (`_worker/inputs/siblings.py`). It is run again in full, and so appends twice, as [F11](F11-children-run-again.md) says. It has heard if it has:
 
-A first fix watched only queues, managers and `Value`, and so missed a `RawValue` and a `Pipe`.
+- read or polled a queue, a `Pipe` or a manager, a named pipe, or any descriptor that it was born with;
+- tried a semaphore or a lock that might have refused it, asked for a semaphore's value, or found an event set by `is_set` or a timed wait;
+- touched writable shared memory. A child begins with none of those pages in place, so the kernel tells which it has used.
 
-**Tests.** `test_processes_that_share_out_a_queue_in_another_way_write_what_they_say`, and `tests/bugs/files/children_share_work_by_raw_memory.py`.
+To wait for a lock or an event, or to `put`, tells a child nothing, so independent ones append once.
 
-**Still open.** Work that is shared out by a bare semaphore, or by anything else that is not watched, can still be left out (`tests/bugs/files/children_share_work_by_a_semaphore.py`).
+**Earlier fixes.** The first watched only queues, managers and `Value`, and so missed a `RawValue` and a `Pipe`. The second missed semaphores, `os.pipe`, and a child that had found a queue empty.
+It also counted any shared memory that a child had, so independent children appended twice beside a `Barrier` or a `Value` that they never used.
+
+**Tests.** `test_processes_that_share_out_a_queue_in_another_way_write_what_they_say`, `test_independent_processes_append_once_beside_what_tells_them_nothing`, and `children_share_work_by_raw_memory.py` and `children_share_work_by_a_semaphore.py` in `tests/bugs/files`.
+
+**Cost.** Children that stop when they find an event set, or that give a lock a timeout, now append twice too. A child makes one more call of Python for each raw read and each `acquire`.
+
+**Still open.** Work can still be left out if it is native code that reads the pipe or takes the semaphore (`children_share_work_by_native_code.py`). A stub ahead of the C library's `read` has not been tried.
 Only to give no tape to any child that ran beside another is sure. Every set of independent children would then append twice, which is F34 again and far commoner, so the tapes were kept.
-
-The test for shared memory is too wide. Independent children append twice beside a `Barrier` or a `Value` that they never use. At first they did in every later task of that worker too, since `multiprocessing` keeps its heap mapped. An empty heap is now passed over (`test_independent_processes_append_once_after_a_value_has_gone`).
-Before the test was widened, all of those appended once.

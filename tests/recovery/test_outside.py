@@ -568,17 +568,18 @@ def test_a_process_that_had_ended_answers_again_and_changes_nothing_again(testbe
     assert [(folder / method / "log").read_text().split()[1:] for method in methods] == [["once"]] * 3
 
 
-def test_independent_processes_append_once_after_a_value_has_gone(testbed, folder):
-    def append(name, go):
+def test_independent_processes_append_once_beside_what_tells_them_nothing(testbed, folder):
+    def append(name, go, lock, results, _unused):
         go.wait()
-        with open(folder / name, "a") as file:
+        with lock, open(folder / name, "a") as file:
             file.write("once")
+        results.put(name)
 
     def work():
         context = multiprocessing.get_context("fork")
-        context.RawValue("i")
         go = context.Event()
-        children = [context.Process(target=append, args=(name, go)) for name in "ab"]
+        shared = go, context.Lock(), context.Queue(), (context.Value("i"), context.Barrier(2))
+        children = [context.Process(target=append, args=(name, *shared)) for name in "ab"]
         for child in children:
             child.start()
         go.set()

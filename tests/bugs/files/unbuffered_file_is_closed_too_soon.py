@@ -11,6 +11,9 @@ pause = Pause(DIR)
 def note(path, ledger):
     open(path, "ab", buffering=0).write(b"line\n")
     text = open(path, "rb", buffering=0).read()
+    assert open(path, "rb", buffering=0).seek(0, os.SEEK_END) == len(text)
+    with open("/proc/self/stat") as unrecorded_file:  # This crashed Python 3.12 and later (F120).
+        unrecorded_file.read()
     ray.get(ledger.add.remote("noted"))
     pause()
     return text

@@ -32,6 +32,7 @@ from upwell._worker.inputs import (
     made,
     outside,
     questions,
+    raw_files,
     sites,
 )
 from upwell._worker.inputs.handles import Handle
@@ -132,38 +133,8 @@ def _open_object(
     if handle and handle.inode == fstat(raw.fileno()).st_ino:
         handle.serve(raw)
         if opened is raw:
-            _bind_methods()
+            raw_files.bind_methods()
     return opened
-
-
-@functools.cache
-def _bind_methods() -> None:
-    """Not until a step is given a raw file, since it slows every other."""
-    names = "read", "readall", "readinto", "write", "truncate"
-    gc.get_referents(vars(io.FileIO))[0].update({name: _Method(name) for name in names})
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(io.FileIO))
-
-
-class _Method:
-    """What a handle sets on a raw file cannot refer to it, so `open(...).read()` would close it before the call."""
-
-    def __init__(self, name: str) -> None:
-        self._name, self._real = name, getattr(io.FileIO, name)
-
-    def __get__(self, raw: Any, cls: Any = None) -> Any:
-        if raw is None:
-            return self._real
-        if (own := raw.__dict__.get(self._name)) is None or not isinstance(raw.__dict__.get("handle"), Handle):
-            return self._real.__get__(raw) if own is None else own
-        bound: Any = functools.partial(own)
-        bound.__self__ = raw
-        return bound
-
-    def __set__(self, raw: Any, value: Any) -> None:
-        raw.__dict__[self._name] = value
-
-    def __delete__(self, raw: Any) -> None:
-        del raw.__dict__[self._name]
 
 
 def _open_bare(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:

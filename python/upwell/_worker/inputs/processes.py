@@ -34,6 +34,7 @@ from upwell._worker.inputs import (
     native_files,
     outside,
     responses,
+    siblings,
     sites,
 )
 
@@ -48,7 +49,7 @@ _running: weakref.WeakKeyDictionary[Any, tuple[Any, io.FileIO]] = weakref.WeakKe
 _children: weakref.WeakSet[Any] = weakref.WeakSet()
 _accompanied: weakref.WeakSet[Any] = weakref.WeakSet()
 """Each has run beside another."""
-_is_installed = _has_received = False
+_is_installed = False
 
 
 def install() -> None:
@@ -110,31 +111,6 @@ def _watch_ends(module: Any) -> None:
     sites.replace(module.Popen, "poll", poll)
 
 
-def _watch_connections(module: Any) -> None:
-    """Pipes, queues and managers are all read through this."""
-    real = module.Connection._recv_bytes
-
-    def receive(*args: Any, **keywords: Any) -> Any:
-        global _has_received
-        _has_received = True
-        return real(*args, **keywords)
-
-    sites.replace(module.Connection, "_recv_bytes", receive)
-
-
-def _has_empty_heap() -> bool:
-    """`multiprocessing` keeps its heap mapped when the last `Value` in it has gone."""
-    heap = (module := sys.modules.get("multiprocessing.heap")) and module.BufferWrapper._heap
-    return bool(heap and heap._arenas and not any(heap._allocated_blocks.values()))
-
-
-def _shares_memory(had_empty_heap: bool) -> bool:
-    """Other than a semaphore's, or the engine's own."""
-    harmless = [b"/sem.", b"/memfd:upwell", *([b"/pym-"] if had_empty_heap else [])]
-    with open("/proc/self/maps", "rb") as maps:
-        return any(b" rw-s " in line and not any(name in line for name in harmless) for line in maps)
-
-
 def _log(tape: bytes, has_run_beside_another: bool) -> None:
     ending = _TOOK_NONE + _END if has_run_beside_another else _END
     if tape.endswith(ending) and Recorder.is_recording():
@@ -145,15 +121,14 @@ def _log(tape: bytes, has_run_beside_another: bool) -> None:
 
 def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> None:
     """In the child. It leaves its tape at `path` if it has changed anything."""
-    global _has_received
     del child.run
-    _has_received, had_empty_heap = False, _has_empty_heap()
-    when_imported("multiprocessing.connection", _watch_connections)
     if not _is_installed:  # It was not forked.
         for source in clocks, entropy, files, native_files, databases, commands, responses, http_clients:
             source.install()
         os.register_at_fork(after_in_child=_forget_parent)
         disks.remade().update(remade)
+    if path:
+        siblings.begin()
     commands.is_child, saves, pid = True, outside.count_saves(), os.getpid()
     handles.has_left_a_map = False
     Recorder.mount(tape := Tape(past))
@@ -165,5 +140,4 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
         if path and outside.count_saves() > saves and not handles.has_left_a_map and os.getpid() == pid:
             with unrecorded(), contextlib.suppress(OSError), open(path, "wb") as file:
                 made.sync(made.unsynced())
-                may_have_taken_work = _has_received or _shares_memory(had_empty_heap)
-                file.write(bytes(tape.take()) + (_TOOK_WORK if may_have_taken_work else _TOOK_NONE) + _END)
+                file.write(bytes(tape.take()) + (_TOOK_WORK if siblings.may_have_heard() else _TOOK_NONE) + _END)
