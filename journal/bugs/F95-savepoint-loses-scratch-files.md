@@ -10,12 +10,17 @@ And HDF5 opens even a new file as if to update it, so each `File(path, "w")` was
 
 - To update a file is no noise if the step has begun it afresh since its last image, or does so at once.
 - No savepoint is taken for noise while the step has such a file, or a temporary file or folder. It is then replayed as it was before noise was noticed.
-- One that is taken in a step's first ten seconds is passed over if any other file that the step had made has gone.
+- A savepoint has a copy of the step's other files and folders, up to 8 MB in all. The step logs that it removes or moves one, from any thread. A restore then puts the copy back, and the replay takes it away again.
+- If native code has written a file that has no copy, another savepoint goes ahead of its removal.
+- The log does not say what native code or a command has removed. So a savepoint for noise from a step's first ten seconds puts back whatever native code had written and has gone, as a replay from the beginning would. It is passed over if it has no copy.
+  To put back Python's files too brought back a message that another had taken.
 
-**Test.** `tests/bugs/files/savepoint_loses_scratch_files.py`.
+An earlier fix passed over every such savepoint. That takes the history behind it, which is kept only up to 8 MB. And the replay made the file again but left out its logged removal, so the file stayed, and h5py raised in the next round.
 
-**Cost.** Such a step's noise is not made up for. A call that writes a new HDF5 file no longer takes 100 ms for a savepoint.
+**Tests.** `savepoint_loses_scratch_files.py`, `restore_brings_back_a_message.py` and `heavy_task_loses_scratch_file.py`, in `tests/bugs/files`.
 
-**Still open.** To pass a savepoint over takes the history behind it, which is kept up to 8 MB, and not beyond an actor's last unrepeatable reply. Without that, native code misses a file that was
-neither temporary nor begun afresh, and has been removed (`heavy_task_loses_scratch_file.py`). Until its removal such a file looks just like one that is added to, which needs the savepoint.
-To keep a copy of it with the savepoint has not been tried. A `TemporaryDirectory` avoids it.
+**Cost.** The noise of a step with temporary files is not made up for. A call that writes a new HDF5 file no longer takes 100 ms for a savepoint. A savepoint is up to 8 MB larger, and to remove a larger native file takes one more.
+
+**Still open.** Native code misses a file that native code, a command or an actor's own thread has removed, if the step is older than ten seconds, or if the file has no copy and the history has gone (`native_code_removes_a_large_scratch_file.py`).
+To put back whatever has gone at any age is no cure: a file that another task had taken away would come back, and be added to. In the first ten seconds that does happen to one that native code wrote, as it does with no savepoint ([F13](F13-native-readers.md)).
+To log a removal by native code has not been tried. A `TemporaryDirectory` avoids all this.

@@ -82,6 +82,7 @@ class Snapshotter:
         self._streams = _standard_streams()
         self.open_files = OpenFiles()
         self.locked_files = LockedFiles()
+        self._scratch = scratch.Candidates()
         process.snapshot_hooks += self.open_files, SharedFiles(self.locked_files), self.locked_files
         self._large_inputs = substitutes.LargeInputs()
         process.snapshot_hooks += self._large_inputs, Limits(), Pools(), OwnProcess()
@@ -190,6 +191,18 @@ class Snapshotter:
         return bool(run and is_small and self._take_at_once(run))
 
     def _take_before_removal(self, path: str, is_move: bool) -> None:
+        self._take_before_scratch_goes(path, is_move)
+        self._take_before_map_goes(path, is_move)
+
+    def _take_before_scratch_goes(self, path: str, is_move: bool) -> None:
+        if doomed := self._scratch.note_removal(path, is_move=is_move):
+            self._scratch.doomed = doomed
+            try:
+                self._take_for_noise()
+            finally:
+                self._scratch.doomed = None
+
+    def _take_before_map_goes(self, path: str, is_move: bool) -> None:
         """If the last image needs a map's file there. The map has been closed by now, or else it travels as memory."""
         run, actor, files = thread.run, process.actor, self.open_files
         if not (files.maps and run and actor and actor.has_images_with_replies()) or run.deterministic or run.finished:
@@ -349,15 +362,20 @@ class Snapshotter:
         outcome = None
         try:
             self._check_threads()
+            if run and not (actor and actor.is_replying):
+                is_young = self._step is not None and time.monotonic() - self._step[1] < _FIRST_IN_A_STEP_S
+                self._scratch.before_savepoint(run, is_early=self._is_for_noise and is_young)
             outcome = self._fork_image(left)
         finally:
             if not isinstance(outcome, _native.Resumed):
+                self._scratch.drop_copies()
                 for hook in process.snapshot_hooks:
                     hook.after_snapshot(is_restored=False)
         if isinstance(outcome, _native.Resumed):
             self._writing = Writing(self._session, self.capturer)
             locations.note_former_pid(pid)
             restoring.come_back(self._session, self.capturer, outcome, clocks, (run, cursor) if run else None)
+            self._scratch.put_back()
             self._streams = _standard_streams()
             signals.restore_timers(timers)
         elif is_rehearsal:
@@ -372,9 +390,8 @@ class Snapshotter:
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=is_unrepeatable)
             resources = process.actor.resources if process.actor else run.resources if run else {}
             needs = Needs(resources, made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place())
-            is_early = self._is_for_noise and self._step and time.monotonic() - self._step[1] < _FIRST_IN_A_STEP_S
             wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths)
-            header = _header(subject, scratch.candidates(run) if run and is_early else [], wanted)
+            header = _header(subject, self._scratch.needed if self._is_for_noise else [], wanted)
             work = self._writing, *outcome, header, needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
         self._pace.restart()
