@@ -213,6 +213,8 @@ def init(
             if ignore_reinit_error:
                 return _driver or ScriptConnection(attached())
             raise RuntimeError("Maybe you called init twice by accident? Call shutdown(), or pass ignore_reinit_error.")
+        # Gains a terminal for the debugger; there is nothing to measure. Off because nothing is then spread or
+        # recovered. Turn it on to step through a task. See journal/one-process-debugging.md.
         local_mode = local_mode or bool(os.environ.get("UPWELL_LOCAL_MODE"))
         found = None if local_mode else resolve(address)
         if found and address is None and not os.environ.get("UPWELL_ADDRESS"):
@@ -284,6 +286,9 @@ def program_name(script: str) -> str:
     return name.encode(errors="replace").decode()
 
 
+# Running ahead gains speed: on eight machines at ea776e26 the main job kept 70.3% of the cores useful, not 46.7%
+# (docs/performance.md). Off because it weakens two promises. Turn it on for a program that mostly waits for saves, and
+# can bear both. See journal/running-ahead.md.
 def _is_run_ahead_configured() -> bool:
     setting = os.environ.get("UPWELL_RUN_AHEAD", "")
     if setting not in ("", "0", "1"):

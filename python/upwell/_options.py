@@ -131,10 +131,15 @@ class Vocabulary(NamedTuple):
 
 _EVERYWHERE: dict[str, _Check] = {"enable_task_events": _instance(bool), "_labels": _instance(dict)}
 _PLACED: dict[str, _Check] = _EVERYWHERE | {
+    # Gains fewer waits and copies: at ae854e6 the main job kept 58.6% of the cores useful, not 49.5%. Off because only
+    # the author can know that it is true. Turn it on for seeded code that reads no clock, file or GPU. See
+    # journal/cost-of-the-fixes.md.
     "deterministic": _instance(bool),
     "memory": check_amount,
     "num_cpus": check_amount,
     "num_gpus": _check_gpus,
+    # "warn" gains an actor that lives on when its replay differs; there is nothing to measure. Off because its state
+    # may then not be what it acknowledged. Choose it where nearly the same state will do. See journal/divergence.md.
     "on_divergence": _one_of("fail", "warn"),
     "resources": check_resources,
     "scheduling_strategy": _placement.check_strategy,
@@ -150,6 +155,8 @@ _PLACED: dict[str, _Check] = _EVERYWHERE | {
 _CALLED: dict[str, _Check] = _EVERYWHERE | {
     "name": _instance(str),
     "num_returns": _check_returns,
+    # Gains another try after a passing error; not measured. Off, as in Ray, because most errors recur and each try has
+    # its effects. Turn it on for code that is safe to repeat. The journal has no entry on it.
     "retry_exceptions": _check_retry_exceptions,
     "_generator_backpressure_num_objects": _check_backpressure,
 }
@@ -163,6 +170,15 @@ ACTOR = Vocabulary(
     "actors",
     _PLACED
     | {
+        # None of the last three is the default:
+        # - "every_call" gains an actor that is never replayed. Each reply then waits for a checkpoint; neither was
+        #   measured apart. Choose it if the actor reads a device or a clock in C. See
+        #   journal/bugs/R8-actor-dies-of-its-replay.md.
+        # - "pickle" gains checkpoints of kilobytes, not about 9 MB: on narrow links a death stalled a simulator for 5
+        #   to 6 s, not 12 to 14. But it can silently lose what a pickle does not hold. Choose it if all the state is
+        #   plain data. See journal/bugs/K4-pickle-is-trusted.md.
+        # - "snapshot" gains an actor that is never trusted to a pickle; not measured. One that no image can hold then
+        #   keeps all its calls. Choose it if a pickle would miss some state. See journal/process-images.md.
         "checkpoint": _one_of("auto", "every_call", "pickle", "snapshot"),
         "get_if_exists": _instance(bool),
         "lifetime": _one_of("detached", "non_detached"),
@@ -170,6 +186,8 @@ ACTOR = Vocabulary(
         "max_task_retries": _at_least(-1),
         "name": _check_name,
         "namespace": _check_name,
+        # "restart" gains an actor with no history or checkpoints; the saving was not measured. Off because a failure
+        # then loses its state. Choose it for code that recovers by itself. See journal/divergence.md.
         "recovery": _one_of("replay", "restart"),
         "object_store_memory": check_amount,  # Values spill to disk, so there is nothing to reserve.
         "allow_out_of_order_execution": _instance(bool),

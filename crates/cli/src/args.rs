@@ -76,6 +76,8 @@ impl Folder {
     }
 }
 
+// Flags that only choose what a command prints, waits for or acts on (--json, --wait, --all), or that one of our own
+// launchers passes, trade nothing away. They have no figures and no entries in the journal.
 #[derive(Args)]
 pub struct Up {
     #[command(flatten)]
@@ -96,6 +98,9 @@ pub struct Up {
 
 #[derive(Args)]
 pub struct Mode {
+    // Gains speed: on eight machines at ea776e26 the main job kept 70.3% of the cores useful, not 46.7%, and a plain
+    // loop made 53,900 tasks a second, not 559 (docs/performance.md). Off because it weakens two promises. Turn it on
+    // for a program that mostly waits for saves, and can bear both. See journal/running-ahead.md.
     /// Let the whole program run ahead of the log. It is faster, but a driver that dies may lose its last submissions,
     /// and the side effects of a process that died may show what never came to pass
     #[arg(long)]
@@ -108,9 +113,13 @@ pub struct Run {
     pub target: Target,
     #[command(flatten)]
     pub mode: Mode,
+    // Gains a terminal for the debugger; there is nothing to measure. Off because nothing is then spread or recovered.
+    // Turn it on to step through a task. See journal/one-process-debugging.md.
     /// Run every task and actor in the program's own process, where `breakpoint()` works
     #[arg(long, conflicts_with_all = ["dir", "address"])]
     pub debug: bool,
+    // Finds code that does not come back exactly, before a real failure does; how often it does was not measured. Off
+    // because it kills processes. Turn it on once for a new program, before a long run. See journal/divergence.md.
     /// Kill workers and nodes while the program runs, on a cluster that is started for it. Then report each function
     /// and class that did not come back exactly, and fail if there is one
     #[arg(long, conflicts_with_all = ["dir", "address", "debug"])]
@@ -203,6 +212,9 @@ pub struct Node {
     /// Copies are spread over racks
     #[arg(long, value_name = "LABEL")]
     pub rack: Option<String>,
+    // Gains safety when many machines go together: without it, killing six nodes of nine lost six actors of nine. Off
+    // because a node cannot tell that it is such a machine, and steady ones bear a copy of all that it has. Turn it on
+    // for each machine that may be reclaimed. See journal/operating.md.
     /// This machine may be taken away, with many others. Steady machines then keep a copy of all that it has
     #[arg(long)]
     pub spot: bool,
@@ -215,6 +227,9 @@ pub struct Node {
     /// Eight hexadecimal digits [default: the one that the folder remembers, or a random one]
     #[arg(long)]
     pub id: Option<NodeId>,
+    // Gains a node whose cores all go to keeping copies; the gain was not measured. Off because it then does no work.
+    // Turn it on for the steady machines that bear the writes of many spot ones. It has no entry of its own, and
+    // journal/operating.md has those machines.
     /// Vote and keep copies, but run no work
     #[arg(long, conflicts_with_all = ["cpus", "gpus", "resources"])]
     pub storage_only: bool,
@@ -313,6 +328,9 @@ pub enum Durability {
     /// Once every copy has synced it. Survives losing power everywhere
     #[default]
     Disk,
+    // Gains little: on eight machines at ea776e26 the main job kept 49.2% of the cores useful, not 46.7%
+    // (docs/performance.md). Off because confirmed submissions can then be lost. Choose it where syncs are slow and
+    // that loss is bearable. See journal/two-marks.md.
     /// Once every copy has it in memory. Faster, but a power cut to all copies at once may lose the last submissions
     Memory,
 }

@@ -54,6 +54,9 @@ pub struct Replay {
     /// Only run it. The exit status is 0 if it no longer fails
     #[arg(long, conflicts_with = "step")]
     no_debugger: bool,
+    // Gains a replay whose changes to files stay; there is nothing to measure. Off because a replay once emptied its
+    // task's log. Turn it on if you need those files, and can spare what they replace. See
+    // journal/bugs/O3-replay-touches-files.md.
     /// Let it change this machine's files. Otherwise it has a private view of them, which is thrown away
     #[arg(long)]
     real_files: bool,
@@ -74,6 +77,8 @@ pub struct Stack {
     /// Only those on this node
     #[arg(long, conflicts_with = "id")]
     node: Option<NodeId>,
+    // Gains the values that a stuck step has; its cost was not measured. Off because they make the output long, and may
+    // be secret. Turn it on when the stack alone does not explain a wait. The journal has no entry on it.
     /// Show each frame's variables too
     #[arg(long)]
     locals: bool,
@@ -87,6 +92,8 @@ pub struct Profile {
     target: Target,
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PROFILE_S)))]
     seconds: u32,
+    // Gains a view inside C libraries. Off because it slows the worker, by an amount that was not measured. Turn it on
+    // when most of the time is in one library call. The journal has no entry on it.
     /// Show the frames of C code too. This slows the worker meanwhile
     #[arg(long)]
     native: bool,

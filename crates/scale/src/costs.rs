@@ -52,6 +52,8 @@ pub struct Costs {
     /// For a node to apply a thousand bytes of letters, or of a log, to its tables.
     #[arg(long, default_value_t = 15.0)]
     pub records_kilobyte_us: f64,
+    // The gain was not measured. Off so that a seed repeats. Turn it on to look for work that grows with the cluster.
+    // See journal/simulating-at-scale.md.
     /// Make a node's turn last at least as long as its code took on this computer. That shows work which no count
     /// reflects, such as a scan of all members, but the run is no longer the same each time.
     #[arg(long)]

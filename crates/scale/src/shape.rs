@@ -32,6 +32,8 @@ pub struct Shape {
     /// Of each shard. From 200 machines up the engine keeps at least four.
     #[arg(long, default_value_t = 4)]
     pub copies: u8,
+    // Off, as it is in a real cluster, since it can lose submissions. Turn it on to forecast one that has chosen it.
+    // The gain here is not recorded; journal/two-marks.md has that of real nodes.
     /// Save in memory, and sync in the background.
     #[arg(long)]
     pub memory_durability: bool,
@@ -43,6 +45,8 @@ pub struct Shape {
     /// Of this computer. They do not change the run. The default is one for each core.
     #[arg(long, default_value_t = 0)]
     pub threads: usize,
+    // How much it saves is not recorded. Off so that nodes can be weighed. Turn it on for thousands of nodes, as in
+    // journal/crowds.md.
     /// Let nodes share the bytes that they send each other. A run then needs far less memory, but cannot weigh a node.
     #[arg(long)]
     pub share_memory: bool,

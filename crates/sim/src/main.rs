@@ -19,6 +19,10 @@ struct Options {
     /// Defaults to one for each core.
     #[arg(long)]
     threads: Option<usize>,
+    // Each of the flags below gains faults or modes that the usual run seldom or never has; what they find for their
+    // time was not measured. They are off because a run can have only one. Turn one on after a change to what it
+    // strikes. See, in their order, journal/broken-links.md, journal/bugs.md, journal/panics.md, journal/two-marks.md,
+    // journal/running-ahead.md and journal/bugs/S6-machine-never-returns.md.
     /// In place of the usual faults, break links and leave them broken until all work is done.
     #[arg(long)]
     broken_links: bool,

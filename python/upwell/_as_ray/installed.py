@@ -14,6 +14,8 @@ from upwell import _as_ray
 
 OLDEST, NEWEST = (2, 53), (2, 61)
 """The ends of the range of releases that are tested."""
+# Gains the use of another release of Ray's libraries; how many would work was not measured. Off because they use Ray's
+# private names, which change. Set it to try a new release, on work that you can check. See journal/rays-libraries.md.
 ANY_RELEASE = "UPWELL_UNTESTED_RAY"
 
 _RANGE = "{}.{} to {}.{}".format(*OLDEST, *NEWEST)
