@@ -22,6 +22,9 @@ was tried first, and hid from them what their own tasks had written. The test is
 
 **An actor's own thread** had its writes made again (`thread_counts_in_a_map.py`). Its turns are now stretches too. A thread that took a lock and slept 5 ms in each round then needed 15 ms for one, on a crowded machine.
 
+**So had its own coroutine** (`coroutine_counts_in_a_map.py`). Each time that one goes on is now a stretch too. An actor whose coroutines went on 1,800 times, with one recovery, took 7 to 12 s
+where it had taken 4 to 5, on a crowded machine. Only an actor with a writable map pays that.
+
 **Large maps.** One of over 32 MB in a task, or 8 MB in a plain actor, has no view: to copy it would make the usual task, which fills its own slice, too slow to use. Up to 1 GB, the log now says which stretches
 were completed, and a replay maps the file privately for those, so their writes are not made again (`task_counts_in_a_huge_map.py`). That costs a sync and a save for each wait.
 
@@ -33,5 +36,5 @@ The test is `test_a_large_map_that_its_task_had_made_is_begun_afresh_unless_anot
 But twelve tasks that each filled 1 MB of a map of 200 MB then took 11.8 s and not 0.13, on a crowded machine, and each had 836 MB and not 37. One for each core would exhaust a machine.
 To save each page before its first write
 would need it protected, and then a system call that writes there would fail. What an actor's own thread writes to a map of over 1 MB may be written again too, since it has no room for a whole copy: that happened in one trial of three.
-So may what a coroutine writes outside any call, for which nothing has been tried. A word that the lost
+That goes for its own coroutine too. What a bare callback on its loop writes may be at any size, and nothing has been tried for that. A word that the lost
 attempt had changed, and that the re-run leaves as it first was, keeps the lost attempt's value.

@@ -332,10 +332,11 @@ class _Overlapping:
         self.is_in_use = False
         self._link = 0
 
-    def look(self, point: object = None) -> None:
+    def look(self, point: object = None, *, is_coroutine: bool = False) -> None:
         """`point` tells a thread's turns apart, since one may have been taken before there was a map."""
         run, strand = thread.run, here.strand
-        is_background = bool(strand and strand.is_background and not strand.loop and Recorder.is_recording())
+        is_own_code = strand and strand.is_background and (is_coroutine or not strand.loop)
+        is_background = bool(is_own_code and Recorder.is_recording())
         if _call or not (is_background or (run and Recorder.branch())) or not self._turns():
             return
         self.is_in_use = True

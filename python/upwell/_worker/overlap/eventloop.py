@@ -192,6 +192,8 @@ class Acting(Coroutine[Any, Any, Any]):
         loop, call = self._loop, self._call
         if call is None or call.is_over:
             self._call = None
+            if maps.paths and not loop.strand.resume:
+                maps.overlapping.look(loop.strand.point, is_coroutine=True)
             return method(argument)
         strand = loop.strand
         loop.call = call
