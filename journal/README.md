@@ -121,7 +121,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F75](bugs/F75-entered-folder-came-back.md): a replay brought back the folders that a command had removed.
 - [F76](bugs/F76-array-appended-twice.md): an array was appended to a file twice.
 - [F77](bugs/F77-parquet-data-sets.md): a replay added to a Parquet data set again, and read it as it was by then.
-- [F79](bugs/F79-files-without-open.md): a replay writes again to a file that was made by `io.FileIO` itself. **Still open, in whole or in part.**
+- [F79](bugs/F79-files-without-open.md): a replay writes again to a file that was made by `io.FileIO` itself.
 - [F85](bugs/F85-children-that-share-a-queue.md): children that shared out a queue lost some of its items. **Still open, in whole or in part.**
 - [F86](bugs/F86-streamed-file-filled-the-disk.md): a task that streamed a file filled the disk, with no failure at all.
 - [F95](bugs/F95-savepoint-loses-scratch-files.md): a savepoint for noise cut a step off from its scratch files. **Still open, in whole or in part.**

@@ -1,9 +1,9 @@
 """Whom the death of a worker counts against, and what it makes a step forget."""
 
+import _io
 import asyncio
 import contextlib
 import ctypes
-import io
 import os
 import secrets
 import signal
@@ -325,7 +325,7 @@ def test_a_task_that_ends_its_worker_amid_a_bundle_has_no_more_retries_than_anot
     @remote(max_retries=2)
     def brief(tally=None):
         if tally:
-            io.FileIO(tally, "a").write(b".")
+            _io.open(tally, "ab", buffering=0).write(b".")
             os._exit(1)
 
     for round_ in range(3):

@@ -1,8 +1,8 @@
 """Beyond a bound, a blocked task gives up its process, and runs again when what it waits for is ready."""
 
+import _io
 import ctypes
 import fcntl
-import io
 import os
 import random
 import signal
@@ -214,12 +214,12 @@ def talk(_folder):
 
 
 def write_natively(folder):
-    with io.FileIO(folder / "native", "a") as file:
+    with _io.open(folder / "native", "ab", buffering=0) as file:
         file.write(b"line")
 
 
 def read_natively(_folder):
-    with io.FileIO(__file__) as file:
+    with _io.open(__file__, "rb", buffering=0) as file:
         file.read()
 
 

@@ -10,6 +10,8 @@
 
 **Cost.** Work by `dir_fd` now waits for the same saves as work by path.
 
-**Still open** for `io.FileIO` (`tests/bugs/files/raw_file_is_appended_to_twice.py`). To put another class in its place would make `isinstance` false for every file that `open` returns.
-So the class's own `__init__` was replaced, to give it the same opener as `open` has. That program then passed. But `io.FileIO(path, "a").write(data)` raised `EBADF` with no failure, and the change was undone.
-The recorder's methods are set on the object and cannot refer to it, so it is closed before they are called. To replace the methods of the class itself has not been tried. Use `with open(path, "ab", buffering=0)`.
+**`io.FileIO` itself** (`tests/bugs/files/raw_file_is_appended_to_twice.py`). To put another class in its place would make `isinstance` false for every file that `open` returns.
+So the class's own `__init__` is replaced, to give it the same opener as `open` has (`_worker/inputs/raw_files.py`). A first attempt at that was undone, since `io.FileIO(path, "a").write(data)` raised `EBADF`.
+[F71](F71-unbuffered-file-closed-too-soon.md) has since cured that. A subclass's own methods still come first, and reach the recorder by way of the class's.
+
+Every file that a worker opens now costs one more call of Python. Not measured. Five tests had used `io.FileIO` for what is not recorded, and now use `_io.open`.

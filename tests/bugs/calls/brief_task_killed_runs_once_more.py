@@ -3,7 +3,7 @@
 That call runs three times, though it has one retry."""
 
 import ctypes
-import io
+import _io
 
 from _tools import *
 
@@ -11,7 +11,7 @@ from _tools import *
 @ray.remote(max_retries=1)
 def work(path):
     if path:
-        with io.FileIO(path, "a") as file:
+        with _io.open(path, "ab", buffering=0) as file:
             file.write(b"x")
         ctypes.CDLL(None).kill(int(os.readlink("/proc/self")), 9)
 

@@ -2,7 +2,7 @@
 """A task reads a file by native code, and waits for a child that changes it. No fault.
 If the task was made dormant it reads something else, and calls the child again."""
 
-import io
+import _io
 
 from _tools import *
 
@@ -16,7 +16,7 @@ def extend(path, _seen):
 
 @ray.remote
 def look_and_extend(path):
-    with io.FileIO(path) as file:
+    with _io.open(path, "rb", buffering=0) as file:
         seen = file.read()
     ray.get(extend.remote(path, seen))
 

@@ -2,7 +2,7 @@
 """Each task of a deep chain appends a line by native code, which nothing records, and waits for the next. No fault.
 One that was made dormant would append its line again."""
 
-import io
+import _io
 
 from _tools import *
 
@@ -11,7 +11,7 @@ DEPTH = 30
 
 @ray.remote
 def descend(depth, path):
-    with io.FileIO(path, "a") as file:
+    with _io.open(path, "ab", buffering=0) as file:
         file.write(b"line\n")
     return ray.get(descend.remote(depth - 1, path)) if depth > 1 else time.sleep(3)
 

@@ -49,9 +49,10 @@ _USES = {
 _NOT_FOR_CONTENTS = (os.O_TMPFILE & ~os.O_DIRECTORY) | os.O_PATH | os.O_DIRECT
 """A file of the first kind ends with its process, so a replay makes another."""
 _TALLYING = os.O_APPEND | os.O_RDWR
+_RAW_ARGUMENTS = "file", "mode", "closefd", "opener"
 _PIECE_BYTES = 64 << 20
 
-_real_open = builtins.open
+_real_open, _real_init = builtins.open, io.FileIO.__init__
 
 
 class _Opened(NamedTuple):
@@ -65,6 +66,7 @@ class _Opened(NamedTuple):
 
 def install() -> None:
     builtins.open = sites.replace(io, "open", _open_object)
+    raw_files.replace_init(_open_raw)
     os.supports_dir_fd.add(sites.replace(os, "open", _open_bare))
     for name, use in _USES.items():
         sites.replace(os, name, _by_handle(getattr(os, name), use))
@@ -135,6 +137,20 @@ def _open_object(
         if opened is raw:
             raw_files.bind_methods()
     return opened
+
+
+def _open_raw(raw: io.FileIO, /, *args: Any, **keywords: Any) -> None:
+    """`io.FileIO.__init__`. It is `open` that gives all four arguments by position, and that sees to its own file."""
+    is_plain = type(raw) is io.FileIO
+    if (is_plain and len(args) == len(_RAW_ARGUMENTS)) or not sites.caller() or not (asker := outside.asker()):
+        return _real_init(raw, *args, **keywords)
+    given = dict(zip(_RAW_ARGUMENTS, args, strict=False)) | keywords
+    if given.get("opener") is None and len(args) <= len(_RAW_ARGUMENTS):
+        args, keywords = args[:3], keywords | {"opener": functools.partial(open_descriptor, *asker)}
+    _real_init(raw, *args, **keywords)
+    if (handle := handles.find(io.FileIO.fileno(raw))) and not handle.has_object:
+        raw_files.bind_methods() if is_plain else raw_files.bind_inherited_methods()
+        handle.serve(raw)
 
 
 def _open_bare(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:

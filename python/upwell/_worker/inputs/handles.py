@@ -42,6 +42,8 @@ after the last, and the file's size before that."""
 _OTHER_USES = 5
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _DESCRIPTORS = "/proc/self/fd"
+SUBCLASS_USES = "_upwell_uses"
+"""An attribute with the handle's methods, for an object whose class may have its own under their names."""
 
 by_descriptor: dict[int, Handle] = {}
 has_left_a_map = False
@@ -158,7 +160,7 @@ class Handle:
                 if by_descriptor.get(self.descriptor) is self:
                     self.close(lambda: close(self.descriptor) if owns_descriptor else None)
             elif not itself.closed:
-                vars(itself).pop("fileno", None)
+                vars(itself).pop("fileno" if is_plain else SUBCLASS_USES, None)
                 self.has_object = False
                 self.close(lambda: io.FileIO.close(itself)) if owns_descriptor else io.FileIO.close(itself)
 
@@ -166,10 +168,11 @@ class Handle:
             use, refusal = getattr(self, name), getattr(io.FileIO, name)
             return lambda *args: refusal(reference(), *args) if not self.has_object and reference() else use(*args)
 
-        owns_descriptor = raw.closefd
-        names = ["seek", "fileno", *(["read", "readall", "readinto"] if raw.readable() else [])]
-        names += ["write", "truncate"] if raw.writable() else []
-        vars(raw).update({name: while_open(name) for name in names}, close=close_object, handle=self)
+        owns_descriptor, is_plain = raw.closefd, type(raw) is io.FileIO
+        names = ["seek", "fileno", *(["read", "readall", "readinto"] if io.FileIO.readable(raw) else [])]
+        names += ["write", "truncate"] if io.FileIO.writable(raw) else []
+        uses = {name: while_open(name) for name in names} | {"close": close_object}
+        vars(raw).update(uses | {"handle": self} if is_plain else {SUBCLASS_USES: uses})
 
     def save(self) -> Any:
         """For a checkpoint, which will open the real file again."""
