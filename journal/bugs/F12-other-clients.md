@@ -18,7 +18,13 @@ A conversation is logged whole when its socket is closed (`_worker/inputs/conver
 Otherwise it connects after all. Nothing is logged if the other end may be the process itself or its child, which has died with it. The test is `test_a_conversation_that_was_closed_is_not_sent_again`.
 The cost is up to two saves for a connection, and up to 64 MB of memory until it is closed.
 
-A socket that is given alone to `select.select` is followed too. A replay finds it readable once it has said all that the next answer followed. The test is `tests/bugs/files/selected_socket_is_sent_again.py`.
+What `select`, `poll` or a selector found is logged with the conversation (`_worker/inputs/waits.py`). A first fix guessed that from how long each answer had taken. So a replay found nothing
+if the first run had been slow to read, and sent all again after five idle seconds. Sockets that have been waited for together are logged together, or not at all.
+
+An `ssl.SSLSocket` is followed above its encryption (`_worker/inputs/tls.py`), and a replay leaves out the handshake. So its answers are in the log as plain text, as those of HTTPS are.
+`HTTPHandler` and `SocketHandler` send a record's PID, thread and age, which are now recorded as those of a formatted line were.
+
+The tests are `tests/bugs/files/selected_socket_is_sent_again.py` and `awaited_socket_is_sent_again.py`.
 
 ## Datagrams
 
@@ -31,6 +37,7 @@ may come twice, as any datagram may.
 What was sent on a socket that was open at the death is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. No engine can know better. Take two servers that answer `done` to each line. One moves a robot.
 The other sets up a simulation that ends with its connection. The bytes are the same, and before the next line the first must be sent none of the old ones, and the second all of them.
 
-So are the datagrams of code that also receives them, for the same reason. And so is a closed conversation that had TLS, or whose socket was given to `poll`, to a selector, to `select` beside another, or to a second thread, since a replay cannot follow those.
-To record TLS above its encryption, and the answers of those other waits, has not been tried.
-So is a request whose body has something that is not recorded, as that of `logging.handlers.HTTPHandler` has its thread's number.
+So are the datagrams of code that also receives them, for the same reason. So is a request whose body has something that is not recorded, since it cannot be told from another request.
+
+And so is a closed conversation that a replay cannot follow: one whose `fileno()` your code has asked for, that a second thread has used, or that was waited for beside a pipe or another socket that is not followed.
+With TLS, so is one that does not block, as asyncio's does not, or that uses `pending`, `unwrap` or its session. To follow those has not been tried.

@@ -20,12 +20,14 @@ _GAUGES = {
     "psutil": "cpu_percent cpu_times_percent",
     "uuid": "getnode",
 }
-_IN_A_LOG_LINE = re.compile(r"[({](process|thread|threadName|relativeCreated)\b")
+_OF_THE_WORKER = "process", "thread", "threadName", "relativeCreated"
+_IN_A_LOG_LINE = re.compile(rf"[({{]({'|'.join(_OF_THE_WORKER)})\b")
 
 
 def install() -> None:
     questions.replace_all(_GAUGES, _reading)
     when_imported("logging", _record_log_lines)
+    when_imported("logging.handlers", _record_sent_logs)
 
 
 def _record_log_lines(logging: Any) -> None:
@@ -33,11 +35,30 @@ def _record_log_lines(logging: Any) -> None:
     real = logging.Formatter.formatMessage
 
     def format_message(self: Any, record: Any) -> Any:
-        for name in _IN_A_LOG_LINE.findall(getattr(self, "_fmt", None) or ""):
-            setattr(record, name, replayed(site_of(f"log {name}"), functools.partial(getattr, record, name)))
+        _record_fields(record, _IN_A_LOG_LINE.findall(getattr(self, "_fmt", None) or ""))
         return real(self, record)
 
     sites.replace(logging.Formatter, "formatMessage", format_message)
+
+
+def _record_sent_logs(handlers: Any) -> None:
+    """These send every field."""
+
+    def adapt(cls: Any, name: str) -> None:
+        def encode(self: Any, record: Any) -> Any:
+            _record_fields(record, [field for field in _OF_THE_WORKER if hasattr(record, field)])
+            return real(self, record)
+
+        real = getattr(cls, name)
+        sites.replace(cls, name, encode)
+
+    adapt(handlers.HTTPHandler, "mapLogRecord")
+    adapt(handlers.SocketHandler, "makePickle")
+
+
+def _record_fields(record: Any, names: list[str]) -> None:
+    for name in names:
+        setattr(record, name, replayed(site_of(f"log {name}"), functools.partial(getattr, record, name)))
 
 
 def _reading(real: Any, name: str) -> Any:

@@ -16,7 +16,7 @@ from upwell._native import Recorder
 from upwell._process import process
 from upwell._recording import replayed, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import commands, conversations, disks, outside, sites
+from upwell._worker.inputs import commands, conversations, disks, outside, sites, tls, waits
 from upwell._worker.overlap.spawning import here
 
 _RECEIVED = site_of("received")
@@ -92,6 +92,8 @@ def _check_sockets(socket: Any) -> None:
 
     real_connect = socket.socket.connect
     conversations.follow(socket.socket)
+    waits.follow()
     sites.replace(socket.socket, "connect", connecting)
     watch(socket.socket)
     when_imported("ssl", lambda ssl: watch(ssl.SSLSocket))
+    when_imported("ssl", tls.follow)
