@@ -24,7 +24,8 @@ if the first run had been slow to read, and sent all again after five idle secon
 An `ssl.SSLSocket` is followed above its encryption (`_worker/inputs/tls.py`), and a replay leaves out the handshake. So its answers are in the log as plain text, as those of HTTPS are.
 `HTTPHandler` and `SocketHandler` send a record's PID, thread and age, which are now recorded as those of a formatted line were.
 
-The tests are `tests/bugs/files/selected_socket_is_sent_again.py` and `awaited_socket_is_sent_again.py`.
+The tests are `tests/bugs/files/selected_socket_is_sent_again.py` and `awaited_socket_is_sent_again.py`. CPython's own tests of `ssl`, `select`, `poll`, `selectors`, `logging` and six clients were also run in a task, with every
+connection followed. Two of some 1,000 newly failed: one calls the type of a `poll` object, and the other has `fileno()` change the list that `select` is reading. A followed TLS connection now costs what a plain one does. That was not measured.
 
 ## Datagrams
 
