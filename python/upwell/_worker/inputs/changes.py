@@ -7,6 +7,7 @@ that the next attempt can tell whether it was made, or whether an error is one t
 from __future__ import annotations
 
 import contextlib
+import contextvars
 import functools
 import os
 import shutil
@@ -54,6 +55,8 @@ before_removal: Callable[[str, bool], None] | None = None
 """Is told of a path that is about to lose its file or folder, and whether that is only to be moved."""
 _entered: set[str] = set()
 """The folders that a replay has put back only to be in them."""
+_stem: contextvars.ContextVar[str] = contextvars.ContextVar("stem", default="")
+"""That of the change which is being made."""
 
 
 class _Intent(NamedTuple):
@@ -62,6 +65,10 @@ class _Intent(NamedTuple):
     is_possible: bool
     is_into_folder: bool
     missing_folders: tuple[str, ...]
+    is_empty: bool = False
+    """Whether a data set's folder had nothing in it, where its writer insists on that."""
+    stem: str = ""
+    """How the names of a data set's new files begin, so that each attempt writes over the last one's."""
 
 
 class _Done(NamedTuple):
@@ -75,6 +82,7 @@ def install() -> None:
     if hasattr(tempfile, "_rmtree"):  # Debian's has kept the real one.
         tempfile._rmtree = shutil.rmtree
     questions.replace_all({"os": "chdir"}, _entering)
+    questions.replace_all({"pyarrow.parquet.core": "guid"}, lambda real, _: lambda: _stem.get() or real())
 
 
 def _entering(real: Any, name: str) -> Any:
@@ -197,12 +205,19 @@ class _Change:
             with unrecorded():
                 is_possible = disks.exists(self._removed) if self._removed else not was_there
                 missing = disks.missing_folders(self._path) if is_folder else ()
-                intent = _Intent(is_possible, self._name == "move" and os.path.isdir(self._path), missing)
+                is_into_folder = self._name == "move" and os.path.isdir(self._path)
+                is_empty = self._needs_empty_folder() and not any(next(os.walk(self._path), ())[1:])
+                stem = entropy.real_urandom(16).hex() if self._name in _SAVERS else ""
+                intent = _Intent(is_possible, is_into_folder, missing, is_empty, stem)
             request.begin(intent)
 
         def change() -> _Done:
             since_s = 0 if was_begun else time.time() - _SKEW_S
-            value = self._resume(request.intent) if was_begun else self._act()
+            outer = _stem.set(request.intent.stem if request.intent else "")
+            try:
+                value = self._resume(request.intent) if was_begun else self._act()
+            finally:
+                _stem.reset(outer)
             if not is_idle:
                 self._sync(value, since_s)
             is_new = request.intent and request.intent.is_possible and (is_folder or self._name in _WRITERS)
@@ -210,6 +225,12 @@ class _Change:
             return _Done(value, disks.disk_of(self._path), token)
 
         return request.carry_out(change)  # type: ignore[no-any-return]
+
+    def _needs_empty_folder(self) -> bool:
+        """On another file system, its path is not the folder that can be looked at here."""
+        keywords, default = self._act.keywords, "error" if self._name == "write_dataset" else None
+        is_local = keywords.get("filesystem") is None or type(keywords["filesystem"]).__name__ == "LocalFileSystem"
+        return is_local and "://" not in self._path and keywords.get("existing_data_behavior", default) == "error"
 
     def _sync(self, value: Any, since_s: float) -> None:
         if self._name in _WRITERS:
@@ -224,6 +245,8 @@ class _Change:
 
     def _resume(self, intent: _Intent) -> Any:
         """What the lost attempt's call returned, or was about to."""
+        if intent.is_empty:
+            return self._act(existing_data_behavior="overwrite_or_ignore")
         is_gone = self._removed is not None and not disks.exists(self._removed)
         is_made = disks.exists(self._path) and (is_gone or self._is_exclusive)
         if not intent.is_possible or not (is_made or (is_gone and not self._is_move)):
