@@ -21,6 +21,7 @@ use crate::office::Office;
 use crate::outbox::{Event, Outbox};
 use crate::petitions::Petitions;
 use crate::random::Random;
+use crate::relay::Relay;
 use crate::topology;
 use crate::watch::Watch;
 
@@ -47,6 +48,7 @@ pub struct Coordinator {
     /// Where nodes of other histories have been logged.
     logged_strangers: BTreeSet<SocketAddr>,
     courier: Courier,
+    relay: Relay,
     petitions: Petitions,
     /// When `poll` next has work to do, on the coordinator's own clock.
     due: Option<Time>,
@@ -95,6 +97,7 @@ impl Coordinator {
             logged_leader: None,
             logged_strangers: BTreeSet::new(),
             courier: Courier::default(),
+            relay: Relay::default(),
             petitions: Petitions::default(),
             due: Some(now),
         };
@@ -109,13 +112,16 @@ impl Coordinator {
     }
 
     pub fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
-        let now = self.stir(now);
+        let (now, is_relayed) = (self.stir(now), matches!(message.body, Body::Relay { .. }));
+        let Some((from, message)) = self.relay.open(now, self.info.peer, from, message, &mut self.outbox) else {
+            return;
+        };
         if let Some((theirs, _)) = message.cluster.zip(self.outbox.cluster()).filter(|(theirs, ours)| theirs != ours) {
             return self.handle_other_cluster(from, theirs, message.body);
         }
         // A founder keeps quiet until its cluster is on disk, or a power loss could leave others in a phantom one.
         if !self.is_founding() && !matches!(self.life, Life::Expelled) {
-            self.receive(now, from, message);
+            self.receive(now, from, message, is_relayed);
         }
     }
 
@@ -200,7 +206,11 @@ impl Coordinator {
             return;
         }
         self.work(now);
+        let first = events.len();
         self.outbox.drain_into(events);
+        if self.office.recovery.as_ref().is_some_and(|recovery| recovery.needs_relay()) {
+            events.extend(self.relay.copies(now, self.info.peer, &events[first..]));
+        }
         self.due = self.next_timer();
     }
 
@@ -255,7 +265,8 @@ impl Coordinator {
         self.office.leader_peer(self.info.peer, &self.ledger)
     }
 
-    fn receive(&mut self, now: Time, from: Peer, Message { cluster, last_recovery, position, body }: Message) {
+    fn receive(&mut self, now: Time, from: Peer, message: Message, is_relayed: bool) {
+        let Message { cluster, last_recovery, position, body } = message;
         let mine = self.ledger.position();
         if cluster.is_some()
             && last_recovery != self.outbox.last_recovery()
@@ -291,7 +302,8 @@ impl Coordinator {
             _ => true,
         };
         self.dispatch(now, from, position, body);
-        if is_worth_following || self.ledger.state().is_some() {
+        // A sender that is out of reach would take every pull, and answer none.
+        if !is_relayed && (is_worth_following || self.ledger.state().is_some()) {
             self.ledger.note_position(from.address, position);
         }
         self.align(now);
@@ -401,7 +413,7 @@ impl Coordinator {
                 self.office.handle_recovery(now, from, position, message, &mut self.ledger, &mut self.outbox);
             }
             Body::Gone(node) => self.office.recovery.iter_mut().for_each(|recovery| recovery.give_up_on(node)),
-            Body::Raft(_) | Body::Recovery(_) | Body::Ancestry(_) => {}
+            Body::Raft(_) | Body::Recovery(_) | Body::Ancestry(_) | Body::Relay { .. } => {}
         }
     }
 
@@ -463,7 +475,7 @@ impl Coordinator {
             let mut received = false;
             while let Some(message) = self.outbox.take_message_to_self() {
                 self.align(now);
-                self.receive(now, self.info.peer, message);
+                self.receive(now, self.info.peer, message, false);
                 received = true;
             }
             if !proposed && !received && self.aligned == self.ledger.position() {

@@ -7,6 +7,7 @@
 //! - The council's `leader` holds an `inquest` on each suspect, and works out the next delta by the rules in `plan`.
 //! - Each wait for a node grows with the `delays` that have been reported of it.
 //! - If restarts leave the council without a leader, `recovery` forms another from the voters' disks.
+//! - A council of two that a broken link leaves without one has its messages carried by a `relay`.
 //! - Each state has an `ancestry`, so that one which was recovered from old disks is never taken for a later one.
 
 mod ancestry;
@@ -28,6 +29,7 @@ mod petitions;
 mod plan;
 mod random;
 mod recovery;
+mod relay;
 mod slow_copies;
 mod topology;
 mod watch;

@@ -91,6 +91,8 @@ pub(crate) struct Recovery {
     holders: Vec<Holder>,
     /// And since when.
     standing: (Standing, Time),
+    /// This node has gone without a leader for the failure timeout, at some time in this council.
+    has_been_stuck: bool,
     next_canvass: Time,
     quorum_since: Option<Time>,
     /// The voters for lack of which there is no quorum, if the rest could go on without them.
@@ -117,6 +119,7 @@ impl Recovery {
             started: now,
             holders: state.council.seats.iter().map(holder).collect(),
             standing: (Standing::Led, now),
+            has_been_stuck: false,
             next_canvass: now,
             quorum_since: None,
             awaited: None,
@@ -134,6 +137,7 @@ impl Recovery {
         if standing != self.standing.0 {
             self.standing = (standing, now);
         }
+        self.has_been_stuck |= standing != Standing::Led && now - self.standing.1 >= self.timeouts.failure;
     }
 
     /// Called for every message. Only a later life can know of a council that seats an earlier one.
@@ -243,6 +247,11 @@ impl Recovery {
             present.into_iter().for_each(|peer| attempt.ask(peer, outbox));
         }
         self.attempt = Some(attempt);
+    }
+
+    /// In a larger council, the voter that reaches all the others can lead or convene.
+    pub fn needs_relay(&self) -> bool {
+        self.has_been_stuck && self.holders.len() == 2
     }
 
     pub fn deadline(&self) -> Option<Time> {

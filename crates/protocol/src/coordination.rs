@@ -1,5 +1,6 @@
 //! What the coordinator's parts say to each other.
 
+use std::net::SocketAddr;
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
@@ -162,6 +163,27 @@ pub enum Body {
     Recovery(RecoveryMessage),
     /// For the voters, from an operator: this node will never return, so a recovery is not to wait for it.
     Gone(NodeId),
+    /// From one voter to another, by way of a third node. That passes on the whole message as it is.
+    Relay {
+        origin: Peer,
+        to: SocketAddr,
+        carried: Box<Carried>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Carried {
+    Raft(RaftMessage),
+    Recovery(RecoveryMessage),
+}
+
+impl From<Carried> for Body {
+    fn from(carried: Carried) -> Self {
+        match carried {
+            Carried::Raft(message) => Body::Raft(message),
+            Carried::Recovery(message) => Body::Recovery(message),
+        }
+    }
 }
 
 /// Between neighbours on the ring.

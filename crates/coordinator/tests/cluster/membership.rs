@@ -272,6 +272,29 @@ fn no_broken_link_stops_a_recovery() {
     }
 }
 
+/// The leader may have proposed a council of itself and the node that it cannot reach, or may have got one.
+#[test]
+fn a_third_node_that_returns_joins_two_voters_who_cannot_reach_each_other() {
+    for (seed, down_ms) in (0..8).flat_map(|seed| [0, 50, 300, 1_000, 5_000].map(|down_ms| (seed, down_ms))) {
+        for (breaks_first, restarts_too) in [(true, false), (false, false), (false, true)] {
+            let mut cluster = Cluster::of(3, seed);
+            let leader = cluster.leader();
+            let (other, third) = ((leader + 1) % 3, (leader + 2) % 3);
+            let cuts = [(leader, other), (other, leader)];
+            cluster.cuts.extend(cuts.into_iter().filter(|_| breaks_first));
+            cluster.run_for(ms(8_000));
+            cluster.power_off(third);
+            cluster.run_for(ms(down_ms));
+            cluster.cuts.extend(cuts);
+            if restarts_too {
+                cluster.restart(other);
+            }
+            cluster.restart(third);
+            cluster.settle();
+        }
+    }
+}
+
 #[test]
 fn a_damaged_file_counts_as_none() {
     let mut cluster = Cluster::of(3, 9);

@@ -18,6 +18,24 @@ fn views_agree_through_any_faults_and_settle_afterwards() {
 }
 
 #[test]
+fn three_nodes_settle_after_any_faults_though_one_link_stays_broken() {
+    let seeds = std::env::var("COORDINATOR_SEEDS").map_or(DEFAULT_SEEDS, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        let run = || {
+            let (mut cluster, mut old_disks) = (Cluster::of(3, seed), vec![Vec::new(); 3]);
+            back_up(&cluster, &mut old_disks);
+            for _ in 0..STORMS {
+                storm(&mut cluster, &mut old_disks);
+                let a = cluster.below(3) as usize;
+                let b = (a + 1) % 3;
+                calm_down(&mut cluster, &[(a, b), (b, a)]);
+            }
+        };
+        assert!(std::panic::catch_unwind(run).is_ok(), "seed {seed} failed");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let (first, second) = (run(5), run(5));
     assert_eq!((first.now, first.views), (second.now, second.views));
@@ -36,20 +54,25 @@ fn run(seed: u64) -> Cluster {
     cluster.settle();
     for _ in 0..STORMS {
         storm(&mut cluster, &mut old_disks);
-        (cluster.loss_percent, cluster.slowest_message) = (0, ms(1));
-        cluster.cuts.clear();
-        for index in 0..size {
-            if cluster.nodes[index].process.is_none() {
-                cluster.restart(index);
-            }
-        }
-        cluster.run_for(ms(5000));
-        cluster.settle();
+        calm_down(&mut cluster, &[]);
     }
     let version = cluster.view().version;
     cluster.run_for(ms(5000));
     assert_eq!(cluster.view().version, version, "views went on changing");
     cluster
+}
+
+fn calm_down(cluster: &mut Cluster, lasting_cuts: &[(usize, usize)]) {
+    (cluster.loss_percent, cluster.slowest_message) = (0, ms(1));
+    cluster.cuts.clear();
+    cluster.cuts.extend(lasting_cuts);
+    for index in 0..cluster.nodes.len() {
+        if cluster.nodes[index].process.is_none() {
+            cluster.restart(index);
+        }
+    }
+    cluster.run_for(ms(5000));
+    cluster.settle();
 }
 
 fn back_up(cluster: &Cluster, old_disks: &mut [Vec<Files>]) {
