@@ -12,15 +12,22 @@ re-run that finds another backlog still matches its history.
 
 **Cost.** There is a new reply. A put and a file for each such submission (not measured).
 
-**The jobs themselves** were still in memory, at 1 to 2 kB each, and each producer could add 4,096 a second for ever. A shard now takes one unfinished submission for each 4 KiB of
+**The jobs themselves** were still in memory, at 1 to 2 kB each, and each producer could add 4,096 a second for ever. A shard then took one unfinished submission for each 4 KiB of
 its machine's memory. Beyond that, a caller that asks for room waits until the backlog is shorter or its own last submission has finished, so work that is not stuck goes on. The driver is told why.
 In `durability/stuck_backlog_grows_without_end.py`, which has a node believe in 200 MB, it had 392 MB before and has 167 now.
 
-**Cost.** A backlog that waits for what its producer has yet to submit must now fit that bound, which is two million jobs on a machine of 8 GB. Otherwise the program waits, and says so. Small
-jobs could have been some three times as many before the node was killed for lack of memory.
+**That count stopped programs which would have fitted.** A small task takes 440 bytes and a call 900, so a backlog that waited for its own producer waited for ever in a ninth of the memory.
+The count now holds only while memory is really short. The node measures itself and its machine every 50 ms. Memory is short if it could not grow by one and a half times what it has, which a
+snapshot of its log needs: with 440,000 calls of 900 bytes a node had 1.1 GB, and 2.6 GB at its peak. A node that has no log needs half as much again.
+The test is `durability/backlog_fits_and_waits_for_its_producer.py`.
 
-**Not taken.** Jobs on disk would need the tables there, and the log, which every copy keeps in memory. A refusal bounds nothing: a task is not told of one, and its history has each.
-The old test asked that a backlog take no memory at all from 1 GiB on, and was replaced by one that asks for a bound, and for every result.
+**Cost.** A read of `/proc/self/statm` every 50 ms while the node is busy (not measured). A caller asks for room once in 4 MiB, so each new worker can still add that much.
 
-**Still open.** A correct program can thus wait for ever (`durability/backlog_waits_for_its_producer.py`). Some bound must, unless jobs go to disk, which was not tried. This one comes early for the smallest jobs:
-we measured 440 bytes for a task and 900 for a call, against the 4 KiB that each is allowed. A bound on the memory in use would come later, and was not tried either.
+**Not taken.** A refusal bounds nothing: a task is not told of one, and its history has each. Nor can a producer be let through because nothing in its backlog can go on. That is just as true
+of the jobs that first showed this bug, and no node can tell whether the task that they wait for will end by itself, or reads a file that the producer has yet to write.
+
+The first test asked that 67,000 more jobs be accepted in 5 MB, which only jobs on disk could do. It is kept as it was, and still fails (`durability/long_backlog_takes_memory.py`).
+The test of the bound asks that the node grow by no more than that once it has stopped its producers, that it fit its memory, and that every result come.
+
+**Still open.** A backlog that waits for its producer, and that takes more than about two fifths of the memory, waits for ever, and says so (`durability/backlog_waits_for_its_producer.py`).
+Jobs on disk would move that limit to the size of the disk. They would need the tables there, and the log, which every copy keeps in memory. That was not tried.

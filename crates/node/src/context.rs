@@ -26,12 +26,13 @@ pub(crate) struct Commons {
     pub outbox: Outbox,
     pub chronicle: Chronicle,
     pub replays_go_first: bool,
+    pub is_memory_short: bool,
     pub hook: Option<Hook>,
 }
 
 impl Commons {
     pub fn lend(&mut self, now: Time) -> Option<Context<'_>> {
-        let Commons { view, copies, blobs, disks, outbox, chronicle, hook, replays_go_first } = self;
+        let Commons { view, copies, blobs, disks, outbox, chronicle, hook, replays_go_first, is_memory_short } = self;
         Some(Context {
             now,
             view: view.as_deref()?,
@@ -42,6 +43,7 @@ impl Commons {
             chronicle,
             hook,
             replays_go_first: *replays_go_first,
+            is_memory_short: *is_memory_short,
         })
     }
 
@@ -59,12 +61,18 @@ pub(crate) struct Context<'a> {
     pub outbox: &'a mut Outbox,
     pub chronicle: &'a mut Chronicle,
     pub replays_go_first: bool,
+    is_memory_short: bool,
     pub hook: &'a Option<Hook>,
 }
 
 impl Context<'_> {
     pub fn me(&self) -> NodeId {
         self.outbox.me.node
+    }
+
+    /// How many unfinished submissions a shard may have just now.
+    pub fn longest_backlog(&self) -> u64 {
+        if self.is_memory_short { self.copies.limits().backlog } else { u64::MAX }
     }
 
     /// Does nothing if the node is dead.

@@ -46,6 +46,8 @@ pub enum Input {
     Replayed(Replayed),
     /// At the start, and whenever it differs from what the node was last told. Until then, the disk has no limit.
     DiskSpace(DiskSpace),
+    /// Whenever it changes. While it is, no backlog may grow beyond [`Limits::backlog`].
+    MemoryIsShort(bool),
     /// Some file of the log no longer has what was written to it.
     LogDamaged,
 

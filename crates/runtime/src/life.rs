@@ -98,6 +98,7 @@ pub struct Life<C> {
     poll: Poll,
     alarm: Alarm,
     heap: HeapTrimmer,
+    memory: os::memory::Gauge,
     event_log: EventLog,
     spinner: Spinner,
     mailbox: Mailbox,
@@ -179,6 +180,7 @@ impl<C: Core> Life<C> {
             partials,
             alarm: Alarm::new(registry, tokens::ALARM)?,
             heap: HeapTrimmer::default(),
+            memory: os::memory::Gauge::new(volumes.is_some()),
             event_log: EventLog::default(),
             spinner: Spinner::new(SPIN_WINDOW),
             blobs,
@@ -320,6 +322,7 @@ impl<C: Core> Life<C> {
                 Event::TemplateEnded(how) => self.sessions.template.ended(now, &how),
             }
         }
+        self.memory.poll(now).into_iter().for_each(|is_short| self.inbox.push(Input::MemoryIsShort(is_short)));
         self.peers.receive(now, &mut self.inbox);
         self.sessions.receive(now, &self.blobs, &mut self.inbox);
         Ok(())
@@ -522,7 +525,7 @@ fn blocked_tasks(options: &crate::Options) -> usize {
     crowding::chosen_bound().unwrap_or(Limits::default().blocked_tasks * cores.div_ceil(32))
 }
 
-/// A job with small arguments takes up to half of this, and as much again while a snapshot is made.
+/// A shorter backlog is unlikely to be what has taken the memory.
 fn backlog() -> u64 {
     const JOB_BYTES: u64 = 4 << 10;
     os::memory::usage().map_or(u64::MAX, |(_, all_bytes)| all_bytes / JOB_BYTES)

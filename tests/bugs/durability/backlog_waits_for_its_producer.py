@@ -6,7 +6,7 @@ import threading
 
 from _tools import *
 
-MEMORY_MB, CALLS = 40, 1_000 if CONTROL else 20_000
+MEMORY_MB, CALLS = 40, 1_000 if CONTROL else 60_000
 
 
 @ray.remote

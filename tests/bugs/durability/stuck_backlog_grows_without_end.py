@@ -1,6 +1,7 @@
 # Bug U7: fixed.
 """Tasks submit small jobs, which wait for a model that is still loading. They are slowed, but go on until the node has
-no memory left. Right: they wait before that, other work goes on meanwhile, and every job is done in the end."""
+no memory left. Right: they wait before that and then take no more, other work goes on meanwhile, and every job is
+done in the end."""
 
 from _tools import *
 
@@ -45,9 +46,12 @@ def main():
         others = [score.remote(None, b"x") for _ in range(5_000)]
     done = sum(get(others))
     has_stopped = wait_until(has_stopped_growing, 60)
-    print(f"the node has {(used_mb := node_mb())} MB")
+    stopped_mb = node_mb()
+    time.sleep(5)
+    print(f"the node had {stopped_mb} MB, and has {(used_mb := node_mb())}")
+    is_bounded = has_stopped and used_mb <= stopped_mb + 5 and used_mb < MEMORY_MB
     Path(DIR, "loaded").touch()
-    return differs((has_stopped and used_mb < MEMORY_MB, done, get(producers, 100)), (True, 5_000, [900] * PRODUCERS))
+    return differs((is_bounded, done, get(producers, 100)), (True, 5_000, [900] * PRODUCERS))
 
 
 run(main)

@@ -52,7 +52,7 @@ pub struct Limits {
     pub open_jobs: usize,
     /// A node lets this many blocked tasks keep their processes, beside those that must.
     pub blocked_tasks: usize,
-    /// The node's memory has room for this many unfinished submissions in a shard.
+    /// A shard takes this many unfinished submissions even while the node's memory is short.
     pub backlog: u64,
     /// How many shards ask the registry for a name, once there are more nodes than the square of this.
     pub name_fan_out: usize,

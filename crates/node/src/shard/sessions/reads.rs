@@ -183,7 +183,7 @@ impl Reads {
     }
 
     pub fn handle_submission(&mut self, cx: &Context, ledger: &Ledger, session: SessionId, spec: &Spec) {
-        if ledger.tables().unfinished() >= cx.copies.limits().backlog {
+        if ledger.tables().unfinished() >= cx.longest_backlog() {
             self.excess.insert(session, (spec.id, spec.driver));
         }
     }
@@ -197,7 +197,7 @@ impl Reads {
         reader: Reader,
         below: u64,
     ) {
-        let (below, timeout_at) = (below.min(cx.copies.limits().backlog), cx.now + ROOM_TIMEOUT);
+        let (below, timeout_at) = (below.min(cx.longest_backlog()), cx.now + ROOM_TIMEOUT);
         self.timeouts.insert((timeout_at, id));
         self.crowded.insert((below, id));
         let kind = Kind::Room { below, timeout_at, excess: self.excess.remove(&id.session), has_warned: false };
@@ -274,7 +274,7 @@ impl Reads {
             }
             Kind::Room { timeout_at, excess: Some((task, driver)), has_warned, .. }
                 if *timeout_at <= cx.now
-                    && ledger.tables().unfinished() >= cx.copies.limits().backlog
+                    && ledger.tables().unfinished() >= cx.longest_backlog()
                     && ledger.tables().is_under_way(*task) =>
             {
                 self.timeouts.remove(&(*timeout_at, id));
