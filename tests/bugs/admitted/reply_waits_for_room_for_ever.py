@@ -17,9 +17,9 @@ def main():
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "none", DIR], check=True)
     start()
     ref = Camera.remote().read.remote(1_000 if CONTROL else 60_000_000)
-    got = answer(ref) if ray.wait([ref], timeout=8)[0] else "no answer in 8 s"
+    got = answer(ref, 8)
     subprocess.run(["umount", "--lazy", DIR], check=True)
-    return got != "read" and differs(got, "OutOfDiskError")
+    return differs(got, "read" if CONTROL else "OutOfDiskError")
 
 
 run(main)
