@@ -234,6 +234,8 @@ impl Recovery {
             self.last_round = self.last_round.max(ledger.promised().map_or(0, |ballot| ballot.round)) + 1;
             Attempt::new(now, Ballot { round: self.last_round, convener: self.info.peer.incarnation }, state.position())
         });
+        // One that was ahead and has fallen silent may never tell its news. That is as if its promise had been lost.
+        attempt.promises.retain(|_, it| it.version <= state.view.version || present.contains(&it.info.peer));
         let has_promised = |peer: &Peer| attempt.promises.get(&peer.node).is_some_and(|it| it.info.peer == *peer);
         if attempt.delta.is_none() && present.iter().all(has_promised) {
             attempt.choose(now, &state, self.info.peer, self.random.draw());

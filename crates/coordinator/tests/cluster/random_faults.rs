@@ -20,7 +20,9 @@ fn views_agree_through_any_faults_and_settle_afterwards() {
 #[test]
 fn three_nodes_settle_after_any_faults_though_one_link_stays_broken() {
     let seeds = std::env::var("COORDINATOR_SEEDS").map_or(DEFAULT_SEEDS, |count| count.parse().unwrap());
-    for seed in 0..seeds {
+    let mut failed = Vec::new();
+    // In the first, a node promises from a later version, and then restarts out of the convener's reach.
+    for seed in [1249].into_iter().chain(0..seeds) {
         let run = || {
             let (mut cluster, mut old_disks) = (Cluster::of(3, seed), vec![Vec::new(); 3]);
             back_up(&cluster, &mut old_disks);
@@ -31,8 +33,9 @@ fn three_nodes_settle_after_any_faults_though_one_link_stays_broken() {
                 calm_down(&mut cluster, &[(a, b), (b, a)]);
             }
         };
-        assert!(std::panic::catch_unwind(run).is_ok(), "seed {seed} failed");
+        failed.extend(std::panic::catch_unwind(run).is_err().then_some(seed));
     }
+    assert!(failed.is_empty(), "seeds {failed:?} failed");
 }
 
 #[test]
