@@ -201,6 +201,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O17](bugs/O17-script-ends-by-signal.md): a submitted script that sent itself SIGTERM was run again. **Still open, in whole or in part.**
 - [O18](bugs/O18-probe-keeps-the-port.md): the probe of a free port could keep it.
 - [O70](bugs/O70-output-on-a-full-disk.md): a submitted script lost its last output on a full disk, or never ended.
+- [O140](bugs/O140-preemption-kills-children.md): Slurm's warning killed a worker's children, and their deaths were saved as results.
+- [O141](bugs/O141-exit-under-slurm.md): under Slurm, `sys.exit()` did not end an actor.
 - [O150](bugs/O150-thread-cannot-close.md): a script's thread could not close what it had opened during an attempt at a snapshot.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
@@ -267,6 +269,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead.
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
 - [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out. **Still open, in whole or in part.**
+- [U140](bugs/U140-stale-promise-stops-recovery.md): a promise from a later version stopped a recovery for ever.
 - [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image.
 - [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.
 - [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done. **Still open, in whole or in part.**

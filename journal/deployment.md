@@ -14,7 +14,7 @@ learn that the script has ended.
 **Who hears SIGTERM.** Slurm 22.05 sends it to every process of a step, and again when the grace ends. A node would drain
 at the first and stop at the second, and its workers would die at once, each using up a retry. So the node starts with the
 signal blocked and the launcher tells it once. Workers unblock it with an empty handler, or `terminate()` would not end their
-own children.
+own children. A worker whose children die of the signal [dies with them](bugs/O140-preemption-kills-children.md).
 
 **A wrong guess.** We read the job's memory from `SLURM_MEM_PER_NODE`. The first test under a real Slurm showed a node
 offering the machine's 126 GiB in a job of 1,500 MiB: a bare `srun` does not set it. The launcher now asks `scontrol`.

@@ -56,6 +56,12 @@ def sampled_spans(address: str) -> str:
 def allow_tracing_by(pid: int) -> None:
     """PR_SET_PTRACER, which also lets in that process's descendants."""
 
+def die_with_children() -> None:
+    """Kills this process if it has a child that does not ignore SIGTERM."""
+
+def trap_termination() -> None:
+    """Has SIGTERM call `die_with_children` at once, until another handler is set."""
+
 def die_with_parent() -> None:
     """PR_SET_PDEATHSIG with SIGKILL."""
 

@@ -12,6 +12,7 @@ mod order;
 mod payload;
 mod performer;
 mod placement;
+mod preemption;
 mod recipe;
 mod refs;
 mod script;
@@ -57,6 +58,7 @@ mod _native {
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},
         performer::Performer,
+        preemption::{die_with_children, trap_termination},
         recipe::Recipe,
         refs::{ObjectRef, adopt},
         script::Spooler,

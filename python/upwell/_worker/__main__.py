@@ -148,23 +148,13 @@ def _fork() -> int:
             time.sleep(_FORK_RETRY_S)
 
 
-def _overhear_termination() -> None:
-    # `upwell slurm` blocks SIGTERM, so that work outlasts the warning of a preemption. But a task's own children would
-    # inherit that, and `terminate()` would not end them.
-    if signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, []):
-        signal.signal(signal.SIGTERM, lambda *_: None)
-        signal.siginterrupt(signal.SIGTERM, False)
-        os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
-
-
 def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surroundings: Surroundings) -> NoReturn:
     node, template = ancestors
     try:
         _native.die_with_parent()
         if os.getppid() == template:  # Or else it died too early for that to notice.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            _overhear_termination()
+            exits.overhear_termination()
             _hand_over_output(control)
             _native.Spooler.listen_for_faults()  # First, so that its turn comes after the stack is written.
             faulthandler.enable(2)

@@ -20,6 +20,7 @@ from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, gpus, randomness
+from upwell._worker.exits import has_users_handler
 from upwell._worker.inputs import made, maps, native_reads, queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
@@ -139,7 +140,7 @@ class HostedActor:
     def is_ended_by_exit(self) -> bool:
         """Whether a `SystemExit` is the actor's own wish. From a signal's handler it may be the machine going down."""
         warnings = signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
-        if any(callable(signal.getsignal(each)) for each in warnings):
+        if any(map(has_users_handler, warnings)):
             return False
         return hasattr(self, "settings") and not self.settings.restarts_after_exit
 

@@ -12,7 +12,7 @@ import posix
 import signal
 from typing import Any, NoReturn
 
-from upwell._native import Performer, Recorder
+from upwell._native import Performer, Recorder, die_with_children, trap_termination
 from upwell._process import process
 
 _HARMLESS = {0, signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT}
@@ -79,6 +79,24 @@ def install() -> None:
     raise_signal.__module__ = kill_thread.__module__ = signal.__name__
     vars(signal).update(raise_signal=raise_signal, pthread_kill=kill_thread)
     vars(_thread).update(interrupt_main=interrupt_main)
+
+
+def overhear_termination() -> None:
+    # `upwell slurm` blocks SIGTERM, so that work outlasts the warning of a preemption. But a task's own children would
+    # inherit that, and `terminate()` would not end them.
+    if signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, []):
+        signal.signal(signal.SIGTERM, _hear_warning)  # For code that sets a handler, and later puts this one back.
+        trap_termination()
+        os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+
+
+def _hear_warning(*_: object) -> None:
+    die_with_children()
+
+
+def has_users_handler(number: int) -> bool:
+    return callable(handler := signal.getsignal(number)) and handler is not _hear_warning
 
 
 def _to_oneself(number: int) -> Any:

@@ -1,0 +1,77 @@
+//! Slurm warns of a preemption by sending SIGTERM to every process. A worker outlasts that, unless its children do not:
+//! it would save their deaths as its step's result. So it then dies with them, as it would with its machine.
+//!
+//! All of this runs in a signal's handler, before the interrupted thread can see a child's end, and allocates nothing.
+
+use std::fmt::Arguments;
+use std::io::{Cursor, Write};
+use std::mem::{self, MaybeUninit};
+use std::os::fd::OwnedFd;
+use std::{ffi::CStr, ptr};
+
+use pyo3::prelude::*;
+use rustix::fs::{Mode, OFlags, RawDir};
+use rustix::process::{Signal, WaitId, WaitIdOptions, getpid, kill_process, waitid};
+
+/// Takes the place of the interpreter's handler, which only the main thread runs, and perhaps much later.
+#[pyfunction]
+pub fn trap_termination() {
+    extern "C" fn handle(_signal: libc::c_int) {
+        // SAFETY: it is this thread's own.
+        let error = unsafe { *libc::__errno_location() };
+        die_with_children();
+        // SAFETY: as above.
+        unsafe { *libc::__errno_location() = error };
+    }
+    // SAFETY: all zeros is a valid action, and the handler has the signature that is asked for.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        (action.sa_sigaction, action.sa_flags) = (handle as *const () as libc::sighandler_t, libc::SA_RESTART);
+        libc::sigaction(libc::SIGTERM, &action, ptr::null_mut());
+    }
+}
+
+#[pyfunction]
+pub fn die_with_children() {
+    let has_children =
+        waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok();
+    if has_children && all_children_ignore_it() != Some(true) {
+        _ = kill_process(getpid(), Signal::KILL);
+    }
+}
+
+/// As `multiprocessing`'s resource tracker does.
+fn all_children_ignore_it() -> Option<bool> {
+    let (mut entries, mut list, mut count) = ([MaybeUninit::uninit(); 1024], [0; 256], 0);
+    let mut threads = RawDir::new(open(format_args!("/proc/self/task"))?, &mut entries);
+    while let Some(thread) = threads.next() {
+        let Ok(thread) = thread.ok()?.file_name().to_str().ok()?.parse::<u32>() else { continue };
+        for child in read(format_args!("/proc/self/task/{thread}/children"), &mut list)?.split_whitespace() {
+            count += 1;
+            if !ignores_it(child)? {
+                return Some(false);
+            }
+        }
+    }
+    Some(count > 0) // Or else another thread has just seen one end.
+}
+
+fn ignores_it(pid: &str) -> Option<bool> {
+    const IGNORED_AFTER_NAME: usize = 30;
+    let mut buffer = [0; 1024];
+    let (_, fields) = read(format_args!("/proc/{pid}/stat"), &mut buffer)?.rsplit_once(')')?;
+    let ignored: u64 = fields.split_whitespace().nth(IGNORED_AFTER_NAME)?.parse().ok()?;
+    Some(ignored & (1 << (libc::SIGTERM - 1)) != 0)
+}
+
+/// `None` unless all of it fits.
+fn read<'a>(path: Arguments, buffer: &'a mut [u8]) -> Option<&'a str> {
+    let length = rustix::io::read(open(path)?, &mut *buffer).ok().filter(|length| *length < buffer.len())?;
+    str::from_utf8(&buffer[..length]).ok()
+}
+
+fn open(path: Arguments) -> Option<OwnedFd> {
+    let mut name = Cursor::new([0; 64]);
+    name.write_fmt(path).ok()?;
+    rustix::fs::open(CStr::from_bytes_until_nul(name.get_ref()).ok()?, OFlags::CLOEXEC, Mode::empty()).ok()
+}
