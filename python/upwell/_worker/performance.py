@@ -13,7 +13,9 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from upwell import _errors
 from upwell._extras import Manner
 from upwell._generators import DynamicObjectRefGenerator
+from upwell._native import Recorder
 from upwell._process import process
+from upwell._recording import site_of
 from upwell._serialization import detached, dumps
 from upwell._submission import unpack
 from upwell._worker import failures, noise
@@ -28,6 +30,8 @@ if TYPE_CHECKING:
     """The results, and what stands for them in a digest if they do not themselves."""
 
 T = TypeVar("T")
+
+_WAS_CANCELLED = site_of("cancelled before a retry")
 
 
 def complete(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -90,7 +94,11 @@ class Performance:
         assert self.manner.retry_on is not None
         cause = _errors.root_cause(error)
         is_listed = any(isinstance(each, pickle.loads(self.manner.retry_on)) for each in (error, cause))
-        return is_listed and not isinstance(cause, TaskCancelledError) and not self._performer.is_cancelled()
+        return is_listed and not isinstance(cause, TaskCancelledError) and not self._was_cancelled()
+
+    def _was_cancelled(self) -> bool:
+        """A call that has ended is not cancelled in its replay."""
+        return Recorder.decide(_WAS_CANCELLED, self._performer.is_cancelled())
 
     async def _take(self, returned: Any) -> list[Outgoing | Failure]:
         if self.manner.yields == "streaming":
