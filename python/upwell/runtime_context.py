@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 from upwell import _cluster, _driver
 from upwell._code import name_of
 from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
-from upwell._native import Recorder, Run, adopt
+from upwell._native import Noise, Recorder, Run, adopt
 from upwell._process import attached, process, thread
 from upwell._recording import locate, replayed, site_of
 from upwell.actor import ActorHandle
@@ -61,7 +61,7 @@ class RuntimeContext:
         return Recorder.decide(_IS_CANCELLED, process.engine.Performer(attached().session).is_cancelled())
 
     def get_node_labels(self) -> dict[str, str]:
-        return dict(_cluster.this_node()["Labels"])
+        return replayed(site_of("node labels"), lambda: dict(_cluster.this_node()["Labels"]))
 
     def get_placement_group_id(self) -> str | None:
         group = attached().program.group
@@ -106,7 +106,9 @@ class RuntimeContext:
 
     @property
     def gcs_address(self) -> str:
-        """An address that `init()` takes."""
+        """An address that `init()` takes. An old one would not do, so a call that asks is not replayed."""
+        if process.actor and not process.is_script and Recorder.is_recording():
+            Noise.note()
         return _driver.current_address()
 
     @property
