@@ -13,7 +13,7 @@ from typing import Any
 from upwell import _labels, _names
 from upwell._errors import exception_of
 from upwell._ids import PlacementGroupID
-from upwell._native import Failure, ObjectRef, Recipe, adopt
+from upwell._native import Failure, ObjectRef, Recipe, Recorder, adopt
 from upwell._objects import get, wait
 from upwell._process import Membership, attached, process
 from upwell._recording import replayed, site_of
@@ -28,6 +28,7 @@ _REBUILD_POLL_S = 0.05
 _LIBRARIES_PREFIX = "upwell-library-"
 """Groups that Ray's libraries make in a worker are named, so that they can be found once that has died."""
 _INFEASIBLE = site_of("infeasible")
+_IS_LATE = site_of("late for a group")
 
 
 class PlacementGroup:
@@ -70,7 +71,7 @@ class PlacementGroup:
         deadline = time.monotonic() + timeout_seconds
         while not all(self._layout() or [None]):
             left_s = deadline - time.monotonic()
-            if left_s <= 0 or not (ready := wait([self.ready()], timeout=left_s)[0]):
+            if Recorder.decide(_IS_LATE, left_s <= 0) or not (ready := wait([self.ready()], timeout=max(left_s, 0))[0]):
                 return False
             get(ready)
             if not all(self._layout() or [None]):  # Some bundles are open, and others are being made anew.
