@@ -89,23 +89,23 @@ def _record_formatter(name: str, place: int, from_seconds: Callable[[float], Any
 
 @dataclasses.dataclass(frozen=True)
 class _ClassMethod:
-    """As one that is built in, it is pickled by its class and its name."""
+    """As one that is built in, it is pickled by its class and its name, and has no `__func__`."""
 
-    __func__: Any
+    function: Any
     real: Any
     __self__: Any = None
 
     def __get__(self, _instance: Any, cls: Any) -> _ClassMethod:
-        return self if self.__self__ else _ClassMethod(self.__func__, self.real, cls)
+        return self if self.__self__ else _ClassMethod(self.function, self.real, cls)
 
     @property
     def __call__(self) -> Any:
         """With no frame of its own, so that the function finds its caller."""
-        return functools.partial(self.__func__, self.__self__)
+        return functools.partial(self.function, self.__self__)
 
     @property
     def __name__(self) -> Any:
-        return self.__func__.__name__
+        return self.function.__name__
 
     @property
     def __wrapped__(self) -> Any:
