@@ -146,6 +146,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G60](bugs/G60-pool-forgets-between-chunks.md): a `Pool`'s functions began each chunk afresh.
 - [G70](bugs/G70-pool-splits-a-sentinel.md): a `Pool`'s process had two copies of one object.
 - [G71](bugs/G71-lent-group-loses-its-other-bundles.md): a group that had given room back lost its other bundles too.
+- [G155](bugs/G155-joblib-in-a-replay.md): an actor that had used joblib with Upwell's backend died in its replay.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good.
@@ -239,6 +240,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R96](bugs/R96-harmless-calls-each-saved.md): harmless calls each waited for an image.
 - [R110](bugs/R110-new-seed-ahead-of-anothers-call.md): an async actor was given a new seed ahead of a call that rested on the old one.
 - [R111](bugs/R111-method-that-locks-ran-without-turns.md): a threaded actor died in its replay because its method took a lock.
+- [R151](bugs/R151-cancelled-call-is-retried.md): a cancelled call was not retried, but its replay was.
+- [R152](bugs/R152-node-labels.md): an actor that had told its node's labels died with that node.
+- [R153](bugs/R153-wait-for-a-group.md): `PlacementGroup.wait` decided by a clock that was not recorded.
+- [R154](bugs/R154-clock-taken-for-a-method.md): SQLAlchemy's `Column(default=datetime.now)` raised in every task and actor.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**

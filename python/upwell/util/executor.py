@@ -108,10 +108,13 @@ class Executor(concurrent.futures.Executor):
             if future.set_running_or_notify_cancel():
                 try:
                     ref: ObjectRef[Any] = self._task_named(name_of(function)).remote(function, *args, **kwargs)
-                    return ref.future().add_done_callback(functools.partial(self._settle, future))
+                    return self._watch(ref, future)
                 except Exception as error:
                     future.set_exception(error)
             call = self._next_or_vacate()
+
+    def _watch(self, ref: ObjectRef[Any], future: Future[Any]) -> None:
+        ref.future().add_done_callback(functools.partial(self._settle, future))
 
     def _next_or_vacate(self) -> _Call | None:
         with self._changed:

@@ -8,17 +8,19 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from joblib.parallel import AutoBatchingMixin, ParallelBackendBase, parallel_config
+from joblib.parallel import TASK_PENDING, AutoBatchingMixin, ParallelBackendBase, parallel_config
 
 from upwell import _options
 from upwell._cluster import whole_cpus
-from upwell._objects import get, put
+from upwell._objects import get, put, wait
+from upwell._process import process
 from upwell.util.executor import Executor
 
 if TYPE_CHECKING:
     from upwell._native import ObjectRef
 
 _SHARED_ARGUMENT_BYTES = 100 << 10
+_TIMEOUT_CHECK_S = 0.1
 
 
 class _Stored(NamedTuple):
@@ -29,6 +31,34 @@ class _Stored(NamedTuple):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return get, (self.ref,)
+
+
+class _CallersExecutor(Executor):
+    """Its futures end only in `advance`. So the caller's own thread makes each batch, and a replay makes the same."""
+
+    def __init__(self, max_workers: int, **options: Any) -> None:
+        super().__init__(max_workers, **options)
+        self._futures: dict[ObjectRef[Any], Future[Any]] = {}
+
+    def _watch(self, ref: ObjectRef[Any], future: Future[Any]) -> None:
+        self._futures[ref] = future
+
+    def advance(self, parallel: Any) -> Any:
+        """Takes the place of the question with which joblib begins each look for a result."""
+        while self._futures and not parallel._aborting:
+            has_result = parallel._jobs and parallel._jobs[0].status != TASK_PENDING
+            patience_s = None if parallel.timeout is None else _TIMEOUT_CHECK_S
+            if not (ready := wait(list(self._futures), timeout=0 if has_result else patience_s)[0]):
+                break
+            task: Future[Any] = Future()
+            try:
+                task.set_result(get(ready[0]))
+            except Exception as error:
+                task.set_exception(error)
+            self._settle(self._futures.pop(ready[0]), task)
+            if has_result or patience_s:
+                break
+        return type(parallel)._wait_retrieval(parallel)
 
 
 class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
@@ -55,7 +85,12 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         # Ray's backend is made of actors, so its users may pass what only those can have.
         for_actors = _options.ACTOR.checks.keys() - _options.TASK.checks.keys()
         options = {name: value for name, value in self.ray_remote_args.items() if name not in for_actors}
-        self._executor, self._has_ended = Executor(self._n_jobs, **options), threading.Event()
+        self._has_ended = threading.Event()
+        if process.is_worker and hasattr(parallel, "_wait_retrieval"):
+            self._executor = _CallersExecutor(self._n_jobs, **options)
+            parallel._wait_retrieval = functools.partial(self._executor.advance, parallel)
+        else:
+            self._executor = Executor(self._n_jobs, **options)
         return self._n_jobs
 
     def submit(self, func: Any, callback: Callable[[Future[Any]], None] | None = None) -> Future[Any]:
