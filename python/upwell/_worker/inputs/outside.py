@@ -37,7 +37,7 @@ _RUNNERS = (
     "/performance.py",
 )
 """These parts of the engine call the user's functions, and `os.remove` may be one."""
-_GO_BETWEENS = "_open_object", "_run_command", "_write_array"
+_GO_BETWEENS = "_open_object", "_open_raw", "_run_command", "_write_array"
 """Stand-ins that leave it to another to make the request."""
 _SOURCE_READERS = "/inspect.py", "/linecache.py"
 _TOUCHED = site_of("outside")
