@@ -14,6 +14,7 @@ use pyo3::ffi;
 use upwell_client::footprint;
 
 use super::{acts, guard, writes};
+use crate::claims::{is_whole_write_lock, undo};
 
 const MAX_CALLERS: usize = 256;
 
@@ -59,6 +60,9 @@ pub enum Function {
     Send,
     Kill,
     Raise,
+    Flock,
+    Fcntl,
+    Map,
     /// One whose every call is a draw.
     Generator,
 }
@@ -95,6 +99,11 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
     match function {
         // The engine logs what it changes, and is ignored meanwhile.
         Function::ChangeFolder if !is_ignored() => return footprint::note_act(),
+        Function::Map
+            if arguments[2] as c_int & libc::PROT_WRITE != 0 && arguments[3] as c_int & libc::MAP_SHARED != 0 =>
+        {
+            return undo::handle_writable_map(arguments[4] as c_int);
+        }
         _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
         Function::Send if !is_ignored() => return acts::handle_send(caller),
         Function::Kill => return acts::handle_kill(arguments[0] as c_int, arguments[1] as c_int),
@@ -102,7 +111,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         _ => {}
     }
     // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
-    let counts = || !is_ignored() && is_pythons_thread();
+    let counts = is_steps_doing;
     let draw = |flags: usize| if flags as u32 == 0 { MADE_NOISE | MAY_HAVE_POOL } else { MADE_NOISE };
     let mut deeds = match function {
         Function::GetRandom => draw(arguments[2]),
@@ -114,6 +123,12 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         Function::OpenStream if counts() => handle_open(arguments[0], flags_of_mode(arguments[1])),
         Function::Close | Function::CloseStream if (writes::has_updated() || writes::holds_lock()) && counts() => {
             return writes::handle_close();
+        }
+        Function::Flock if arguments[1] as c_int & libc::LOCK_EX != 0 && counts() => {
+            return undo::handle_lock(arguments[0] as c_int, true);
+        }
+        Function::Fcntl if is_whole_write_lock(arguments[1] as c_int, arguments[2]) && counts() => {
+            return undo::handle_lock(arguments[0] as c_int, false);
         }
         Function::Generator => MADE_NOISE,
         _ => return,
@@ -129,6 +144,10 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         caller.deeds.fetch_or(deeds, Relaxed);
         HAS_NEWS.store(true, Relaxed);
     }
+}
+
+pub fn is_steps_doing() -> bool {
+    !is_ignored() && is_pythons_thread()
 }
 
 fn is_pythons_thread() -> bool {
@@ -161,6 +180,7 @@ fn handle_open(path: usize, flags: c_int) -> u8 {
     if is_write && path != c"/dev/null" {
         footprint::note_act(); // It may leave the file empty, or write to it by a map.
     }
+    undo::handle_open(path, flags);
     let is_update = is_write && writes::note(path, flags & libc::O_TRUNC != 0);
     if is_update || [c"/dev/urandom", c"/dev/random"].contains(&path) { MADE_NOISE } else { 0 }
 }

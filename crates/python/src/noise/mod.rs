@@ -19,6 +19,7 @@ use upwell_client::Outgoing;
 use upwell_protocol::Digest;
 
 use self::addresses::Address;
+pub use self::draws::is_steps_doing;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 pub use self::rebinding::past_stub;
 use crate::payload::Source;
@@ -69,6 +70,7 @@ fn digest_without_addresses(payload: &Outgoing) -> Digest {
 /// For the arguments of a call, or an item. The process may be a restored one when this returns.
 pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
     look_at(payload);
+    crate::claims::undo::handle_output();
     TAKE_SAVEPOINT.get().filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(payload.py()).map(drop))
 }
 
