@@ -225,7 +225,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R50](bugs/R50-call-site-differs-between-workers.md): a re-run applied its calls twice if only one of its workers had ever mapped a file.
 - [R65](bugs/R65-calls-hand-work-to-a-threads-loop.md): an actor whose calls handed work to a thread's event loop died in its replay. **Still open, in whole or in part.**
 - [R70](bugs/R70-many-wake-ups-at-once.md): a task whose own loop had thousands of coroutines took minutes, with no failure.
-- [R71](bugs/R71-timed-out-read-loses-its-item.md): a read that had timed out took an item in its replay, and dropped it.
+- [R71](bugs/R71-timed-out-read-loses-its-item.md): a read that had timed out took an item in its replay, and dropped it. **Still open, in whole or in part.**
 - [R72](bugs/R72-re-entrant-loop-hangs.md): a replay hung once its loop had been made re-entrant.
 - [R73](bugs/R73-polling-loop-stalls-its-replay.md): a replay stood still for seconds in each call that had polled.
 - [R74](bugs/R74-loops-alarm-taken-for-input.md): an actor was ended because its own loop had read less of its alarm.

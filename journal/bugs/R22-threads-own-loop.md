@@ -37,11 +37,20 @@ print as many. They are read behind its back, and it waits for that only when it
 
 **Cost.** A turn for each read. A replay of 100,000 lines took under 3 s.
 
+## Callbacks from other threads
+
+A reply that showed the order of `call_soon_threadsafe`'s callbacks ended the actor. A first attempt made a wake-up of each, but one that was held back was overtaken by what its thread handed over next in another way.
+
+Now each is a wake-up, named by its thread's branch, and all that a thread hands over keeps its order behind one that is held back. A library's own threads give theirs no name, since they share out work as they come:
+when they did, a replay of five calls that used anyio took 5 to 8 s and not 0.2. A replay does not wait for a thread or a piece of work that has ended, nor for any once another has handed over more than it first did.
+
+**Test.** `tests/bugs/reruns/own_loop_is_called_by_threads.py`.
+
+**Cost.** In two runs on a crowded machine, 100,000 callbacks took about 5 s and not 1.4, and their replay 12 s and not 1.6. A branch's callbacks beyond that many are not recorded.
+
 ## Still open
 
-A loop that an actor's thread runs for itself, outside any call, takes turns only as described at the top. The order of its coroutines is not recorded, since such a thread has no branches by which to name them.
-Nor is it in any loop, if they are woken by `call_soon_threadsafe`, by a server in the loop, or by another library's socket, or if `uvloop` or `nest_asyncio` runs it. A reply that shows it ends the actor: `tests/bugs/reruns/own_loop_is_called_by_threads.py`.
+The order of a loop's coroutines is not recorded if they are woken by a server in the loop, by a library's socket or thread, or by `add_reader`. A reply that shows it ends the actor: `tests/bugs/reruns/own_loop_is_woken_by_sockets.py`.
+To make a wake-up of each call of a reader was tried. That program's replay then hung, in two runs of two: one read took what two had, and the loop waited for the second. The bytes would have to be recorded too, and they are read by any means.
 
-To make a wake-up of each of the user's `call_soon_threadsafe`s, named by its thread's branch, was tried. That program then passed four times of four. But a callback that is held back can be overtaken by whatever
-its thread hands over next in another way. An actor whose threads each ended with `run_coroutine_threadsafe` died in three replays of three, and in none without the change. So it was undone.
-To hold back all that a thread hands over, a library's callbacks too, has not been tried.
+Nor is it recorded under `uvloop` or `nest_asyncio`, which run their rounds themselves. Nothing has been tried for those. For a loop that an actor's thread runs outside any call, see [R65](R65-calls-hand-work-to-a-threads-loop.md).

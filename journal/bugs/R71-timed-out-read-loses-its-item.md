@@ -11,4 +11,5 @@ Nor does `wait_for` begin a wait for one of asyncio's queues, locks or semaphore
 
 **Cost.** A few bytes for each wake-up.
 
-**Limit.** Any other coroutine that had timed out is begun, since it may have made calls. If it waits for something that is [not recorded](R22-threads-own-loop.md), it may succeed, and its result is dropped.
+**Still open.** Any other coroutine that had timed out is begun, since it may have made calls. If it waits for something that is [not recorded](R22-threads-own-loop.md), it may succeed, and its result is dropped: `tests/bugs/reruns/timed_out_wait_takes_an_unrecorded_item.py`.
+To record how often it had been resumed, and to resume it no more often, was tried. That program still failed in two runs of two, since the item was there at its first step.

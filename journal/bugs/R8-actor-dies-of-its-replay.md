@@ -34,6 +34,15 @@ Keys of `cryptography` and PyNaCl, and the IDs of `uuid_utils`, came back throug
 
 **Cost.** Such a reply takes 60 ms and not 1.4, on a crowded machine, and 200 ms if the actor holds 320 MB. A worker searches each pickle that it gives away: random bytes at 7 GB/s, and hex at 1.7.
 
+## A hash of a default `repr`
+
+No search finds an address in a hash. So the address in the `repr` of a plain object or a function is now an input, and a replay makes the same text (`crates/python/src/inputs/reprs.rs`).
+An object keeps the one that it has shown, and no two living objects show the same. With no failure it is the true one. After a replay it may differ from the object's `id`.
+
+**Test.** `actor_hashes_a_default_repr.py`.
+
+**Cost.** About ten bytes of inputs for each such `repr`. The time was not measured.
+
 ## Still open
 
 - A clock that C code reads for itself, or that is read under `unrecorded` (`actor_replying_with_native_clock_dies.py`). `checkpoint="every_call"` avoids it.
@@ -42,4 +51,4 @@ Keys of `cryptography` and PyNaCl, and the IDs of `uuid_utils`, came back throug
   and put the actor's memory on the disks. It was not kept.
 - An actor that gave out `id`s as keys, and could not be saved with them, goes on with a warning. Its replay has filed the objects under other keys, so an old one finds nothing, or another object.
 - An actor with threads or coroutines has no image with a reply. It gets a pickle, if it can have one and no other call is open. Otherwise it still dies of entropy, or of an address in a call of its own.
-- A pool in an actor that has pickles, or that an earlier task has filled. A draw in a library's own thread, while it is imported, by the system call itself, or anywhere but on x86-64 with glibc. A number that is worked out from an address.
+- A pool in an actor that has pickles, or that an earlier task has filled. A draw in a library's own thread, while it is imported, by the system call itself, or anywhere but on x86-64 with glibc. A number that is worked out from an `id`, or from the `repr` of a library's own class, a generator or a lock.

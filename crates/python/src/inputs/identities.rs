@@ -11,7 +11,7 @@ use pyo3::{ffi, intern, prelude::*};
 use upwell_client::Site;
 use upwell_protocol::{Map, Set};
 
-use super::recorder;
+use super::{recorder, reprs};
 
 type Free = extern "C" fn(*mut c_void, *mut c_void);
 
@@ -70,7 +70,7 @@ pub fn number_plain_objects(py: Python, older: Vec<Bound<PyAny>>) -> PyResult<()
             }
         }
     }
-    Ok(())
+    reprs::record_reprs(py)
 }
 
 /// The caller must make every table again that has None in a key.
@@ -87,10 +87,16 @@ fn count_of(block: usize) -> &'static AtomicU32 {
     &COUNTS[(block >> 4) % BUCKETS]
 }
 
+/// `reprs` is to be told when it is freed.
+pub fn watch_block(block: usize) {
+    count_of(block).fetch_add(1, Relaxed);
+}
+
 extern "C" fn free(context: *mut c_void, block: *mut c_void) {
     let count = count_of(block as usize);
-    if count.load(Relaxed) > 0 && NUMBERS.lock().remove(&(block as usize)).is_some() {
-        count.fetch_sub(1, Relaxed);
+    if count.load(Relaxed) > 0 {
+        let had_number = NUMBERS.lock().remove(&(block as usize)).is_some();
+        count.fetch_sub(u32::from(had_number) + u32::from(reprs::forget(block as usize)), Relaxed);
     }
     (originals().free_block)(context, block)
 }
@@ -106,7 +112,7 @@ unsafe fn is_hashed_by(class: *mut ffi::PyTypeObject, function: ffi::hashfunc) -
     unsafe { (*class).tp_hash.is_some_and(|own| own as *const () == function as *const ()) }
 }
 
-unsafe fn block_of(object: *mut ffi::PyObject) -> usize {
+pub unsafe fn block_of(object: *mut ffi::PyObject) -> usize {
     // SAFETY: as above.
     let own = unsafe { (*ffi::Py_TYPE(object)).tp_flags };
     object as usize - HEADER_FLAGS.iter().filter(|flags| own & **flags != 0).count() * 2 * size_of::<usize>()
@@ -189,10 +195,12 @@ unsafe extern "C" fn change_class(
 
 /// Each class is counted apart in each function, so that what only a cold worker does shifts nothing.
 fn next_number(py: Python, class: &CStr) -> Option<isize> {
-    let recorder = recorder()?;
+    Some(recorder()?.next_number(site_of_object(py, class)?)? as isize & isize::MAX)
+}
+
+pub fn site_of_object(py: Python, class: &CStr) -> Option<Site> {
     // SAFETY: the thread is attached, and the frame is borrowed or null.
     let frame = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }?;
     let function = frame.getattr(intern!(py, "f_code")).ok()?.getattr(intern!(py, "co_name")).ok()?;
-    let site = Site::of(&(class.to_bytes(), function.extract::<&str>().ok()?));
-    Some(recorder.next_number(site)? as isize & isize::MAX)
+    Some(Site::of(&(class.to_bytes(), function.extract::<&str>().ok()?)))
 }

@@ -3,6 +3,7 @@
 mod clock;
 mod cpu_clocks;
 mod identities;
+mod reprs;
 mod stand_in;
 
 use std::sync::{Arc, OnceLock};

@@ -5,6 +5,7 @@ A branch has the same name in every attempt, and its own inputs and history, so 
 
 from __future__ import annotations
 
+import collections
 import contextvars
 import functools
 import sys
@@ -22,8 +23,20 @@ if TYPE_CHECKING:
     from upwell._native import Branch
 
 _POOLED = site_of("pooled work")
+_MAX_ENDED = 10_000
+
+ended: collections.OrderedDict[tuple[bytes, int], None] = collections.OrderedDict()
+"""The last threads and pieces of work to end, by step and branch."""
 
 _of_task: contextvars.ContextVar[Branch | None] = contextvars.ContextVar("upwell_branch", default=None)
+
+
+class _Running(threading.local):
+    callbacks = 0
+    """Of futures. Another run may have them in another thread."""
+
+
+running = _Running()
 
 
 def install() -> None:
@@ -47,6 +60,22 @@ def _run_piece(branch: Branch, function: Callable[..., Any], /, *args: Any, **ke
         return run_as(branch, function, *args, **keywords)
     finally:
         thread_names.give_back()
+        _note_end(branch)
+
+
+def _run_callback(branch: Branch, callback: Callable[[Any], object], future: Any) -> None:
+    running.callbacks += 1
+    try:
+        run_as(branch, callback, future)
+    finally:
+        running.callbacks -= 1
+        _note_end(branch)
+
+
+def _note_end(branch: Branch) -> None:
+    ended[branch.step, branch.id] = None
+    if len(ended) > _MAX_ENDED:
+        ended.popitem(last=False)
 
 
 def start(kind: str, *, shares_work: bool = False) -> Branch | None:
@@ -67,12 +96,14 @@ def _follow_threads() -> None:
         finally:
             branches.pop(id(self), None)  # It has begun by now, or never will.
 
-    def running(self: threading.Thread) -> None:
-        Recorder.enter(branches.get(id(self)))
+    def run(self: threading.Thread) -> None:
+        Recorder.enter(branch := branches.get(id(self)))
         real_run(self)
+        if branch:
+            _note_end(branch)
 
     sites.replace(threading.Thread, "start", starting)
-    sites.replace(threading.Thread, "_bootstrap_inner", running)
+    sites.replace(threading.Thread, "_bootstrap_inner", run)
 
 
 def _follow_executors(module: Any) -> None:
@@ -118,7 +149,7 @@ def _follow_callbacks(futures: Any) -> None:
     def add_done_callback(self: Any, fn: Any) -> None:
         frame = sites.caller()
         branch = start("callback") if frame and not sites.is_by(frame, sites.Author.STANDARD_LIBRARY) else None
-        real(self, (lambda future: run_as(branch, fn, future)) if branch else fn)
+        real(self, functools.partial(_run_callback, branch, fn) if branch else fn)
 
     sites.replace(futures.Future, "add_done_callback", add_done_callback)
 

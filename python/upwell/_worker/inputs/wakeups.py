@@ -11,10 +11,11 @@ import collections
 import contextvars
 import functools
 import sys
+import threading
 import time
 import types
 import zlib
-from collections.abc import Awaitable, Callable, Generator
+from collections.abc import Awaitable, Callable, Generator, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._native import Recorder
@@ -34,6 +35,8 @@ _LONG_PATIENCE_S = 30.0
 # ...and this long for one that has not, or with the loop's queue held up. Each wait in vain halves both.
 _PATIENCE_S = 2.0
 _TICK_S = 0.02
+_MAX_HANDED_OVER = 100_000
+"""From one branch to one loop, so that a stream of callbacks neither fills the tape nor is slowed for long."""
 _ASYNCIOS_TIMERS = "_set_result_unless_cancelled", "_release_waiter", "_on_timeout"
 """The callbacks of its sleeps and its timeouts."""
 
@@ -50,6 +53,8 @@ class _Entry(NamedTuple):
     asked_at: int
     """The place that was next as it was asked for."""
     was_cancelled: bool
+    patience_s: float = 0.0
+    """If a thread had handed it over, how long a replay waits for that."""
 
 
 class _Wakeup:
@@ -57,9 +62,21 @@ class _Wakeup:
     is_awaited = False
     """It is of input, for which a library is at work. That takes other callbacks in a replay, so none is counted."""
     was_cancelled = False
+    patience_s = 0.0
+    strays: Sequence[int] = ()
+    """What its branch had handed over before it, and no earlier run had."""
+    handles: Sequence[Any] = ()
+    """While it is held back: its own, and those that its thread has handed over since, and that have no name."""
 
     def __init__(self, name: int, owner: int, asked_at: int) -> None:
         self.name, self.owner, self.asked_at = name, owner, asked_at
+
+
+class _HandedOver(functools.partial[Any]):
+    """A callback from another thread."""
+
+    thread: threading.Thread
+    wakeup: _Wakeup | None
 
 
 _input: contextvars.ContextVar[_Wakeup | None] = contextvars.ContextVar("upwell_input", default=None)
@@ -87,7 +104,11 @@ class _Order:
         """Those in the script."""
         self._tasks: dict[int, Any] = {}
         self._latest: dict[int, int] = {}
-        """What each branch has last asked for. Only a replay keeps these two."""
+        """What each branch has last asked for or handed over. Only a replay keeps these two, and the next two."""
+        self._strays: dict[int, list[int]] = {}
+        """What each branch has handed over since the last that is in the script."""
+        self._last_of: dict[threading.Thread, _Wakeup] = {}
+        self._has_senders = self._senders_differ = False
         self._reached = 0
         """The furthest place at which the first run had asked for something that a replay now has."""
         self._place = self._misses = 0
@@ -102,7 +123,7 @@ class _Order:
             return
         for _ in self._script:
             _take_turn()
-        if self._asked and not self._script:
+        if (self._asked or self._has_senders) and not self._script:
             self._note(_Wakeup(0, 0, 0))  # It never comes, so a replay keeps the rest back for the loop's next run.
         for wakeup in self._asked.values():
             wakeup.asked_at = 0
@@ -122,20 +143,14 @@ class _Order:
             self.names[entry.name] = entry
 
     def ask(self) -> _Wakeup | None:
-        if not self.loop or ((outer := _input.get()) and outer.is_awaited) or not (owner := Recorder.branch()):
+        if not self.loop or not (wakeup := _next_wakeup(_asker(), "wake-up", self._place)):
             return None
-        frame = sys._getframe()
-        while frame.f_back and sites.is_by(frame, Author.ENGINE, Author.STANDARD_LIBRARY):
-            frame = frame.f_back
-        if not (own := Recorder.start_branch(sites.at(frame, "wake-up", depth=1), False)):
-            return None
-        name = own.id ^ zlib.crc32(own.step)
         if self._script:
-            self._latest[owner.id] = name
-        if entry := self.names.get(name):
+            self._latest[wakeup.owner] = wakeup.name
+        if entry := self.names.get(wakeup.name):
             self._reached = max(self._reached, entry.asked_at)
-        self._asked[name] = _Wakeup(name, owner.id, self._place)
-        return self._asked[name]
+        self._asked[wakeup.name] = wakeup
+        return wakeup
 
     def forget(self, wakeup: _Wakeup) -> None:
         self._asked.pop(wakeup.name, None)
@@ -157,12 +172,14 @@ class _Order:
         if self._branch:
             callbacks, after_s = self._callbacks if self._is_busy() else None, time.monotonic() - self._woken_at
             entry = self._place, wakeup.name, wakeup.owner, callbacks, after_s, wakeup.asked_at, wakeup.was_cancelled
-            branches.run_as(self._branch, record, _WOKEN, entry)
+            branches.run_as(self._branch, record, _WOKEN, (*entry, wakeup.patience_s) if wakeup.patience_s else entry)
             self._place, self._callbacks, self._woken_at = self._place + 1, 0, time.monotonic()
             _take_turn()
 
     def _wakeup_of(self, handle: Any) -> _Wakeup | None:
-        if type(handle._callback) is types.FunctionType and handle._callback.__name__ == "_set_state" and handle._args:
+        if type(handle._callback) is _HandedOver:
+            return handle._callback.wakeup
+        if _settles_future(handle._callback) and handle._args:
             return getattr(handle._args[0], "upwell_wakeup", None)
         return self.timers.get(id(handle))
 
@@ -193,18 +210,38 @@ class _Order:
         if handle is self._work:
             self._work = None
         if wakeup := self._wakeup_of(handle):
+            if not wakeup.timer:
+                return self._receive(handle, wakeup)
             return None if self.holds(wakeup, functools.partial(run, handle)) else run(handle)
+        if self._held and type(handle._callback) is _HandedOver:
+            last = self._last_of.get(handle._callback.thread)
+            if last and last.name in self._held and isinstance(last.handles, list):
+                return last.handles.append(handle)
         if not self._is_work(handle):
             return run(handle)
         if self._script:
             if rank := getattr(task := getattr(handle._callback, "__self__", None), "upwell_rank", None):
                 self._tasks[rank] = task
-            if self._postponed or (
-                self._script[0].callbacks == self._callbacks and self._script[0].name in self._asked
-            ):
+            if self._postponed or (self._script[0].callbacks == self._callbacks and self._is_coming(self._script[0])):
                 return self._postponed.append(handle)
         self._callbacks += 1
         return run(handle)
+
+    def _receive(self, handle: Any, wakeup: _Wakeup) -> None:
+        """From another thread. What one of those hands over keeps its order, whatever the script says."""
+        if is_callback := type(handle._callback) is _HandedOver:
+            self._asked[wakeup.name], self._has_senders = wakeup, True
+        if not self.holds(wakeup, functools.partial(_run_handles, wakeup)):
+            return branches.run_handle(handle)
+        wakeup.handles = [handle]
+        if is_callback:
+            self._last_of[handle._callback.thread] = wakeup
+        if (sender := wakeup.owner if is_callback else getattr(handle._args[1], "upwell_rank", None)) is None:
+            return None
+        if wakeup.name in self.names:
+            self._latest[sender], wakeup.strays = wakeup.name, self._strays.pop(sender, ())
+        else:
+            self._strays.setdefault(sender, []).append(wakeup.name)
 
     def end_round(self) -> None:
         self._work = self._looked_at = None
@@ -234,24 +271,26 @@ class _Order:
         """Returns whether it did."""
         entry = self._script[0]
         wakeup, is_late = self._asked.get(entry.name), self._is_late(_PATIENCE_S)
+        is_coming = self._is_coming(entry)
         if wakeup and wakeup.timer and entry.name not in self._held and self._clock.elapsed_s() > entry.after_s:
             self._held[entry.name] = functools.partial(_fire, wakeup.timer)
         if entry.name in self._held:
             if not is_idle and not is_late and (entry.callbacks is None or entry.callbacks > self._callbacks):
                 return False
             self._release()
-        elif self._postponed and (is_late or not wakeup):
+        elif self._postponed and (is_late or not is_coming):
             self._misses += is_late
             self._callbacks += 1
             self._resume()
-        elif not is_late and (wakeup or not is_idle):
+        elif not is_late and (is_coming or not is_idle):
             return False
         elif extra := next((name for name in self._held if name not in self.names), None):
+            self._senders_differ |= bool(self._asked[extra].patience_s)
             self._wake(extra)
         elif self._is_left_out(entry):
             while self._script and self._is_left_out(self._script[0]):
                 self._release()
-        elif self._is_late(_LONG_PATIENCE_S) if wakeup else is_late:
+        elif self._is_late(_LONG_PATIENCE_S if wakeup else entry.patience_s or _PATIENCE_S):
             self._misses += 1
             self._release()
         else:
@@ -261,9 +300,19 @@ class _Order:
     def _is_late(self, patience_s: float) -> bool:
         return self._clock.elapsed_s() > (patience_s + 2 * self._script[0].after_s) * 0.5**self._misses
 
+    def _is_coming(self, entry: _Entry) -> bool:
+        return entry.name in self._asked or (bool(entry.patience_s) and not self._is_left_out(entry))
+
     def _is_left_out(self, entry: _Entry) -> bool:
         """Whether its branch has ended without it, or the replay waits for something that came later."""
         has_ended = entry.owner in self._tasks and self._tasks[entry.owner].done()
+        if (
+            entry.patience_s
+            and self._branch
+            and (self._senders_differ or (self._branch.step, entry.owner) in branches.ended)
+        ):
+            queued = (self._wakeup_of(handle) for handle in self.loop._ready.copy())
+            has_ended = not any(wakeup and wakeup.name == entry.name for wakeup in queued)
         is_past = self._reached > entry.place or self._latest.get(entry.owner) in self._held
         return entry.name not in self._asked and (has_ended or is_past)
 
@@ -280,6 +329,8 @@ class _Order:
             self._let_go()
 
     def _wake(self, name: int) -> None:
+        for stray in self._asked[name].strays if name in self._held else ():
+            self._wake(stray)
         if action := self._held.get(name):
             self.forget(self._asked[name])
             action()
@@ -294,12 +345,55 @@ class _Order:
         if self._tick:
             self._tick.cancel()
         held, self._held = self._held, {}
+        # They go ahead of what their threads have handed over since.
+        self.loop._ready.extendleft(reversed([handle for name in held for handle in self._asked[name].handles]))
         for name, action in held.items():
-            self.loop.call_soon(self._come_again, self._asked[name], action)
+            if not self._asked[name].handles:
+                self.loop.call_soon(self._come_again, self._asked[name], action)
 
     def _come_again(self, wakeup: _Wakeup, action: Callable[[], object]) -> None:
         if wakeup.name in self._asked and not self.holds(wakeup, action):
             action()
+
+
+def _asker() -> types.FrameType:
+    frame = sys._getframe()
+    while frame.f_back and sites.is_by(frame, Author.ENGINE, Author.STANDARD_LIBRARY):
+        frame = frame.f_back
+    return frame
+
+
+def _next_wakeup(asker: types.FrameType, kind: str, place: int) -> _Wakeup | None:
+    if ((outer := _input.get()) and outer.is_awaited) or not (owner := Recorder.branch()):
+        return None
+    own = Recorder.start_branch(sites.at(asker, kind, depth=1), False)
+    return own and _Wakeup(own.id ^ zlib.crc32(own.step), owner.id, place)
+
+
+def _hand_over(loop: Any, callback: Any) -> _HandedOver:
+    """It is named by its thread's branch. A library's own threads, which a replay may lack, give theirs no name."""
+    handed, asker = _HandedOver(callback), _asker()
+    handed.thread, handed.wakeup = threading.current_thread(), None
+    frame: types.FrameType | None = asker
+    while frame and not sites.is_by(frame, Author.USER):
+        frame = frame.f_back
+    if frame and (wakeup := _next_wakeup(asker, "callback", 0)):
+        counts = vars(loop).setdefault("upwell_counts", collections.Counter())
+        counts[wakeup.owner] += 1
+        wakeup.patience_s = _LONG_PATIENCE_S if frame is asker else _PATIENCE_S
+        handed.wakeup = wakeup if counts[wakeup.owner] <= _MAX_HANDED_OVER else None
+    return handed
+
+
+def _settles_future(callback: Any) -> bool:
+    return type(callback) is types.FunctionType and callback.__name__ == "_set_state"
+
+
+def _run_handles(wakeup: _Wakeup) -> None:
+    handles, wakeup.handles = wakeup.handles, ()
+    for handle in handles:
+        if not handle._cancelled:
+            branches.run_handle(handle)
 
 
 def _take_turn() -> None:
@@ -421,7 +515,7 @@ def _follow_aiohttp(aiohttp: Any) -> None:
 
 def _follow_loops(asyncio: Any) -> None:
     base, wrap_for_real = asyncio.BaseEventLoop, asyncio.wrap_future
-    real = {name: getattr(base, name) for name in ("run_forever", "_run_once", "call_at", "_timer_handle_cancelled")}
+    real = dict(vars(base))
 
     def run_forever(self: Any) -> Any:
         is_own = not type(self).__module__.startswith("upwell.") and not self.is_running() and Recorder.is_recording()
@@ -456,6 +550,13 @@ def _follow_loops(asyncio: Any) -> None:
                 wakeup.timer, order.timers[id(timer)] = timer, wakeup
         return timer
 
+    def call_soon_threadsafe(self: Any, callback: Any, *args: Any, **keywords: Any) -> Any:
+        may_be_ordered = _order_of(self) or (not self.is_running() and Recorder.branch())
+        is_foreign = asyncio._get_running_loop() is not self or branches.running.callbacks
+        if may_be_ordered and is_foreign and callable(callback) and not _settles_future(callback):
+            callback = _hand_over(self, callback)
+        return real["call_soon_threadsafe"](self, callback, *args, **keywords)
+
     def _timer_handle_cancelled(self: Any, handle: Any) -> None:
         if (order := _order_of(self)) and (wakeup := order.timers.get(id(handle))):
             order.forget(wakeup)
@@ -468,6 +569,6 @@ def _follow_loops(asyncio: Any) -> None:
             wrapped.upwell_wakeup = order.ask()
         return wrapped
 
-    for method in run_forever, _run_once, call_at, _timer_handle_cancelled:
+    for method in run_forever, _run_once, call_at, call_soon_threadsafe, _timer_handle_cancelled:
         sites.replace(base, method.__name__, method)
     asyncio.wrap_future = sites.replace(asyncio.futures, "wrap_future", wrap_future)
