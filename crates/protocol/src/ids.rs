@@ -163,7 +163,7 @@ impl TaskId {
         self.position & FAREWELL_BIT != 0
     }
 
-    /// An object that is sealed when this call finishes. It exists only if something must wait for that.
+    /// An object that is sealed once this call is in its actor's log, or has failed. It exists only for a barrier.
     pub fn completion(self) -> ObjectId {
         self.result(COMPLETION_INDEX)
     }

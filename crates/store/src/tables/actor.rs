@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorOptions, Failure, GroupId, Kind, Lsn, ObjectId, ShardId, Spec, Value};
+use upwell_protocol::{ActorOptions, Failure, GroupId, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Actor {
@@ -24,6 +24,8 @@ pub struct Actor {
     due: BTreeMap<ShardId, Turn>,
     /// Calls that overtook an earlier one, because the route to the actor changed.
     early: BTreeMap<(ShardId, Turn), Call>,
+    /// Those that have overtaken a call likewise.
+    pub(super) fences: Vec<Fence>,
     /// Its state rests on this record, besides those that order its calls.
     #[serde(skip)]
     pub(super) upset_at: Lsn,
@@ -45,6 +47,14 @@ pub(super) struct Call {
     pub turn: Turn,
 }
 
+/// Asks to be told once `call` is in the actor's log. Its caller has moved, and may call from elsewhere only then.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Fence {
+    pub call: TaskId,
+    /// The first that its shard had yet to take.
+    pub turn: Turn,
+}
+
 impl Actor {
     pub(super) fn new(constructor: &Arc<Spec>) -> Self {
         Actor {
@@ -57,6 +67,7 @@ impl Actor {
             restarts: 0,
             due: BTreeMap::new(),
             early: BTreeMap::new(),
+            fences: Vec::new(),
             upset_at: Lsn(0),
             trail: Vec::new(),
         }
@@ -94,6 +105,12 @@ impl Actor {
         }
     }
 
+    /// Removes the fences whose calls are in its log, and returns those calls.
+    pub(super) fn take_entered(&mut self) -> Vec<TaskId> {
+        let is_passed = |it: &mut Fence| self.due.get(&it.call.owner()).is_some_and(|due| *due >= it.turn);
+        self.fences.extract_if(.., is_passed).map(|fence| fence.call).collect()
+    }
+
     /// The calls that are here and not in its log.
     pub(super) fn unlogged(&self) -> impl Iterator<Item = &Arc<Spec>> {
         self.early.values().map(|call| &call.spec)
@@ -102,6 +119,7 @@ impl Actor {
     /// Returns the calls that were not in its log.
     pub(super) fn bury(&mut self, death: Failure) -> impl Iterator<Item = Arc<Spec>> {
         (self.death, self.checkpoint, self.constructor) = (Some(death), None, None);
+        self.fences.clear();
         std::mem::take(&mut self.early).into_values().map(|call| call.spec)
     }
 

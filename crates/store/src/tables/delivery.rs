@@ -147,6 +147,7 @@ impl Delivery<'_> {
                 }
             }
             Letter::Value(_) => {}
+            Letter::Entered(call) => tables.objects.seal(call.completion(), Value::done(), Marks::at(self.lsn)),
             Letter::Spent(spent) => super::abandonment::read(self, spent),
             Letter::Absence(driver, absence) => absences::hear(self, driver, absence),
             Letter::Estate(driver, word) => estates::read(self, from, driver, word),
@@ -235,8 +236,9 @@ impl Delivery<'_> {
         while let Some(call) = self.tables.lanes.pop_if(caller, actor, |call| !self.tables.lacking.contains_key(&call))
         {
             let holds: Vec<_> = call.holds().collect();
-            let turn = self.tables.objects.take_turn(actor);
+            let (sent, turn) = (call.spec.id, self.tables.objects.take_turn(actor));
             errands::send(self, actor, Errand::Call(Call { spec: call.spec, turn }));
+            errands::send_fence(self, actor, sent);
             self.tables.objects.release_all(holds);
         }
     }

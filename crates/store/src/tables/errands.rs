@@ -2,12 +2,29 @@
 
 use upwell_protocol::{ActorId, Failure, TaskId, Value};
 
+use super::actor::Fence;
 use super::delivery::Delivery;
 use super::record::{Errand, Kill, Letter};
 use super::{Effect, cancel, crashes, groups};
 
 pub(super) fn send(d: &mut Delivery, actor: ActorId, errand: Errand) {
     d.send(d.tables.host(actor), Letter::ToActor { actor, errand });
+}
+
+/// For a call that has been sent, if there is a barrier behind it. To wait for its end will not do, since a concurrent
+/// actor's call may last until the caller's next.
+pub(super) fn send_fence(d: &mut Delivery, actor: ActorId, call: TaskId) {
+    if d.tables.objects.is_pending(call.completion())
+        && let Some(turn) = d.tables.objects.next_turn(actor)
+    {
+        send(d, actor, Errand::Fence(Fence { call, turn }));
+    }
+}
+
+fn answer_fences(d: &mut Delivery, actor: ActorId, new: Option<Fence>) {
+    let state = d.tables.jobs.named(actor.task).actor.as_mut().expect("it is an actor");
+    state.fences.extend(new);
+    state.take_entered().into_iter().for_each(|call| d.send(call.owner(), Letter::Entered(call)));
 }
 
 pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
@@ -51,7 +68,11 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
             d.tables.objects.hold_all(call.spec.holds());
             job.accept(call, d.lsn);
             d.effects.push(Effect::Called(actor.task));
+            answer_fences(d, actor, None);
         }
+        // A group's calls take no turns, and are answered at once.
+        (Errand::Fence(_), None) if job.group().is_some() => {}
+        (Errand::Fence(fence), None) => answer_fences(d, actor, Some(fence)),
         (Errand::Cancel(it), None) => cancel::arrive(d, actor.task, it),
         (Errand::Orphan, None) => {
             let death = state.died("the driver that made it has gone");
@@ -91,7 +112,7 @@ fn turn_away(d: &mut Delivery, actor: ActorId, errand: Errand, death: &Failure) 
         Errand::Kill { task, .. } => d.answer(task, Value::done()),
         // The actor has ended, and the letter that freed its name may have been lost.
         Errand::Probe { asker, .. } => d.send(asker, Letter::ActorLost(actor)),
-        Errand::Cancel(_) | Errand::Orphan | Errand::End => {}
+        Errand::Cancel(_) | Errand::Orphan | Errand::End | Errand::Fence(_) => {}
     }
 }
 

@@ -61,6 +61,11 @@ impl Lanes {
         unsent.front().filter(|_| unsent.iter().any(|unsent| unsent.spec.id == call))
     }
 
+    /// The last that any of the lane's calls waits behind.
+    pub fn barrier(&self, caller: TaskId, actor: ActorId) -> Option<ObjectId> {
+        self.lanes.get(&caller)?.get(&actor)?.unsent.iter().rev().find_map(|call| call.barrier)
+    }
+
     pub fn pop_if(&mut self, caller: TaskId, actor: ActorId, is_ready: impl FnOnce(TaskId) -> bool) -> Option<Unsent> {
         self.lanes.get_mut(&caller)?.get_mut(&actor)?.unsent.pop_front_if(|call| is_ready(call.spec.id))
     }

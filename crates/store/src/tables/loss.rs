@@ -137,7 +137,8 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
         Letter::Group(group, Note::Watch) => groups::ended(d, group),
         Letter::Borrow(id, _) | Letter::Want(id) => replace_lender(d, id),
-        Letter::ToActor { errand: Errand::End | Errand::Orphan | Errand::Cancel(_), .. }
+        Letter::ToActor { errand: Errand::End | Errand::Orphan | Errand::Cancel(_) | Errand::Fence(_), .. }
+        | Letter::Entered(_)
         | Letter::Luggage(_)
         | Letter::Yielded { .. }
         | Letter::Consumed { .. }

@@ -443,6 +443,12 @@ impl Objects {
         }
     }
 
+    /// None if no call has been sent to it.
+    pub(super) fn next_turn(&self, actor: ActorId) -> Option<Turn> {
+        let Some(State::Actor { next, .. }) = self.state(actor.object()) else { return None };
+        next.as_deref().copied()
+    }
+
     pub(super) fn take_turn(&mut self, actor: ActorId) -> Turn {
         let Some(Entry { state: State::Actor { next, .. }, .. }) = self.entries.get_mut(&actor.object()) else {
             panic!("a call holds its actor")

@@ -133,19 +133,22 @@ pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveRe
         job.spec().needs.iter().for_each(|need| _ = d.tables.objects.stop_waiting(*need, Waiter::Submission(id)));
     }
     luggage::send_ahead(d, &mut job, to);
-    let tables = &mut *d.tables;
     let mut holds: Vec<_> = job.holds().collect();
-    job.barriers.retain(|_, barrier| tables.objects.is_pending(*barrier));
-    for (actor, call) in tables.lanes.last_calls(id) {
+    job.barriers.retain(|_, barrier| d.tables.objects.is_pending(*barrier));
+    for (actor, call) in d.tables.lanes.last_calls(id) {
         if job.barriers.contains_key(&actor) {
             // No call has taken that barrier over, so the calls here are from an earlier stay, and came before it.
             continue;
         }
         let barrier = call.completion();
-        tables.objects.create_or_hold(barrier);
+        d.tables.objects.create_or_hold(barrier);
         job.barriers.insert(actor, barrier);
         holds.push(barrier);
+        if d.tables.lanes.holding_up(call).is_none() {
+            errands::send_fence(d, actor, call);
+        }
     }
+    let tables = &mut *d.tables;
     job.moved(tables.shard, reason);
     if job.actor.is_some() {
         tables.forwards.insert(id.actor(), to);

@@ -12,7 +12,7 @@ use upwell_protocol::{
 };
 
 use super::absences::Absence;
-use super::actor::Call;
+use super::actor::{Call, Fence};
 use super::background::Extent;
 use super::crashes::Crash;
 use super::estates::{Ruling, Word};
@@ -350,6 +350,8 @@ pub(super) enum Letter {
         killer: Option<TaskId>,
     },
     Spent(super::abandonment::Spent),
+    /// Answers an [`Errand::Fence`].
+    Entered(TaskId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -369,6 +371,7 @@ pub(super) enum Errand {
         asker: ShardId,
         lost: ShardId,
     },
+    Fence(Fence),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -47,12 +47,18 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             d.tables.objects.release_all([id.actor().object()]);
         }
         &Kind::Call(actor) => {
-            // The call takes over the job's barrier, with its hold. Later calls are behind this one.
-            let barrier = tables.jobs.get_mut(&caller).and_then(|job| job.barriers.remove(&actor));
             tables.objects.hold_all(spec.holds().chain([actor.object()]));
+            let goes_alone = spec.is_concurrent() && tables.lacking_argument(&spec).is_some();
+            let barriers = tables.jobs.get_mut(&caller).map(|job| &mut job.barriers);
+            let barrier = if goes_alone {
+                let barrier = barriers.and_then(|it| it.get(&actor).copied()).or(tables.lanes.barrier(caller, actor));
+                barrier.inspect(|it| tables.objects.hold_all([*it]))
+            } else {
+                // The call takes over the job's barrier, with its hold. Later calls are behind this one.
+                barriers.and_then(|it| it.remove(&actor))
+            };
             let call = Unsent { spec: spec.clone(), barrier };
             let lacks_nothing = await_values(tables, id, call.spec.needs.iter().copied().chain(barrier));
-            let goes_alone = !lacks_nothing && barrier.is_none() && spec.is_concurrent();
             tables.lanes.push(if goes_alone { id } else { caller }, actor, call);
             if lacks_nothing {
                 d.proceed(id);
