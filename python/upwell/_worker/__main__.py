@@ -21,7 +21,7 @@ from typing import NoReturn
 from upwell import _launch, _native
 from upwell._descriptors import out_of_the_way
 from upwell._worker import classes, exits, imports, inputs, noise, randomness
-from upwell._worker.checkpoints import origins
+from upwell._worker.checkpoints import origins, segments
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
 from upwell._worker.templates import REQUEST, VARIABLE, Origin, Templates
@@ -133,6 +133,7 @@ def preload() -> None:
     inputs.install()
     randomness.install()
     noise.install()
+    segments.install()
     origins.pass_over_preloaded()
     # Otherwise each worker's first collection would write to, and so copy, every page that holds an object.
     gc.collect()

@@ -21,7 +21,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from upwell._native import address_of, digest
 from upwell._recording import unrecorded
-from upwell._worker.checkpoints import contents
+from upwell._worker.checkpoints import contents, segments
 from upwell._worker.inputs import disks, handles, maps
 
 BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
@@ -249,6 +249,8 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     mapping = mapping_of(memory)
     if mapping.path is None or (mapping.is_writable and not mapping.is_shared):
         return _copied_map, (pickle.PickleBuffer(memory), memory.tell())
+    if mapping.is_writable and not mapping.offset and segments.is_saved(mapping.path):
+        return segments.reduce_map(memory, mapping.path)
     if not mapping.is_writable:
         with io.FileIO(mapping.path) as file:
             return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))

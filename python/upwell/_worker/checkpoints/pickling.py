@@ -30,6 +30,7 @@ from upwell._worker.checkpoints import (
     locks,
     origins,
     scopes,
+    segments,
     sentinels,
     standard,
     trust,
@@ -172,6 +173,9 @@ class StatePickler(Pickler):
         self.outside.append(opened)
         return _REDUCERS[type(opened)](opened)
 
+    def _reduce_segment(self, segment: Any) -> Any:
+        return segments.reduce_own(segment) or self._reduce_instance(segment)
+
     def _reduce_database(self, obj: Any) -> Any:
         if isinstance(obj, sys.modules["_sqlite3"].Cursor):
             return databases.reduce_cursor(obj)
@@ -263,6 +267,10 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return "_reduce_database", False
     if issubclass(kind, _class("multiprocessing.connection", "Connection")):
         return files.refuse_pipe, False
+    if kind is _class("multiprocessing.shared_memory", "SharedMemory"):
+        return "_reduce_segment", False
+    if kind is _class("multiprocessing.shared_memory", "ShareableList"):
+        return instances.reduce_by_attributes, False
     if kind is _class("psutil", "Process"):
         return _reduce_process, False
     if issubclass(kind, _class("numpy", "ndarray")):

@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection, Iterator
 from typing import Any, NoReturn
 
 from upwell._process import process
-from upwell._worker.checkpoints import instances, origins
+from upwell._worker.checkpoints import instances, origins, segments
 from upwell._worker.inputs import descriptors
 
 _TRIAL_LIMIT_S = 60
@@ -99,6 +99,7 @@ def _report(pipe: int, obj: Any, copy: Callable[[Any], Any], needed: Collection[
         signal.alarm(_TRIAL_LIMIT_S)
         process.attachment = (None,)  # type: ignore[assignment]  # Or a hook that used the API would start a cluster.
         sys.addaudithook(_spare_files)
+        segments.is_trial = True
         loaded = copy(obj)
         for name in needed:
             if type(instances.attributes_of(loaded).get(name)) is not type(instances.attributes_of(obj)[name]):

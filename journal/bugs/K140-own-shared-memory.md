@@ -1,0 +1,16 @@
+# K140: an actor that had made a segment of shared memory died in its recovery
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** An actor had 800 bytes of `multiprocessing.shared_memory`. After its machine died, or only its worker, its checkpoint could not be restored: `FileNotFoundError`.
+
+**Cause.** A segment's pickle holds only its name. No other machine has that, and Python's resource tracker removes it when its maker dies.
+
+**Fix.** The contents of a segment that the actor's process has made go into its pickle, and a restore makes it again under the same name (`checkpoints/segments.py`). Such an actor is saved with each reply, as for any writable map.
+
+**Test.** `commands/own_shared_memory_is_gone.py`.
+
+**Cost.** Each reply copies the segment (not measured). What another process has written there since the last reply is lost in a recovery.
+
+**Still open.** Segments of over 32 MB in all, or over 64 of them, are still saved by their names (`commands/large_shared_memory_is_gone.py`). The same code would save them, but by a copy of all for each reply, which could fill the disks of a program that
+has no failure. So is one that another process has made: a private copy would part the two in silence. To save only the pages that have changed was not tried.

@@ -1,0 +1,91 @@
+"""The segments of `multiprocessing.shared_memory` that this process has made. They end with it, and no other machine
+has them. So their contents are the actor's state, though their own pickles hold only a name.
+"""
+
+from __future__ import annotations
+
+import functools
+import importlib
+import io
+import mmap
+import os
+import pickle
+from typing import Any
+
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs.maps import MAX_SEARCHED_BYTES
+
+_FOLDER = os.path.realpath("/dev/shm")
+_MAX_SEGMENTS = 64
+_made: set[str] = set()
+is_trial = False
+"""This is a fork that only tries a pickle, while the actor goes on with the segments."""
+
+
+def install() -> None:
+    when_imported("_posixshmem", _note_creations)
+
+
+def _note_creations(module: Any) -> None:
+    real = module.shm_open
+
+    @functools.wraps(real)
+    def shm_open(path: str, flags: int, mode: int = 0o777) -> Any:
+        descriptor = real(path, flags, mode)
+        if flags & os.O_EXCL:
+            _made.add(_path_of(path))
+        return descriptor
+
+    module.shm_open = shm_open
+
+
+def _path_of(name: str) -> str:
+    return os.path.join(_FOLDER, name.lstrip("/"))
+
+
+def is_saved(path: str) -> bool:
+    """Not if they are large or many, since all are copied for every reply."""
+    sizes: list[int] = []
+    for each in list(_made) if path in _made else ():
+        try:
+            sizes.append(os.stat(each).st_size)
+        except OSError:
+            _made.discard(each)
+        if len(sizes) > _MAX_SEGMENTS or sum(sizes) > MAX_SEARCHED_BYTES:
+            return False
+    return path in _made
+
+
+def reduce_map(memory: mmap.mmap, path: str) -> tuple[Any, ...]:
+    return _map, (path, pickle.PickleBuffer(memory), memory.tell())
+
+
+def _map(path: str, data: Any, position: int) -> mmap.mmap:
+    """If the segment is still there, it may have an unanswered call's writes."""
+    shm_open, name = importlib.import_module("_posixshmem").shm_open, f"/{os.path.basename(path)}"
+    descriptor = os.memfd_create("trial") if is_trial else shm_open(name, os.O_RDWR | os.O_CREAT, 0o600)
+    with io.FileIO(descriptor, "r+") as file:
+        os.posix_fallocate(file.fileno(), 0, len(data))
+        memory = mmap.mmap(file.fileno(), len(data))
+    _made.add(path)
+    memory[:] = data
+    memory.seek(position)
+    return memory
+
+
+def reduce_own(segment: Any) -> tuple[Any, ...] | None:
+    path = _path_of(segment._name)
+    if not segment._flags & os.O_EXCL:
+        return None
+    is_unlinked = segment.size <= MAX_SEARCHED_BYTES and not os.path.exists(path)
+    if not (is_unlinked or is_saved(path)):
+        return None
+    return object.__new__, (type(segment),), vars(segment) | {"_buf": None, "_fd": -1}, None, None, _attach
+
+
+def _attach(segment: Any, attributes: dict[str, Any]) -> None:
+    vars(segment).update(attributes)
+    if segment._mmap is not None:
+        segment._buf = memoryview(segment._mmap)
+    if _path_of(segment._name) in _made and getattr(segment, "_track", True) and not is_trial:
+        importlib.import_module("multiprocessing.resource_tracker").register(segment._name, "shared_memory")
