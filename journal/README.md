@@ -175,6 +175,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K77](bugs/K77-restored-cleanup-closes-a-file.md): a cleanup that came back with a pickle closed another file.
 - [K90](bugs/K90-restored-task-miscounts-its-reads.md): a task that was restored from a savepoint aborted.
 - [K140](bugs/K140-own-shared-memory.md): an actor that had made a segment of shared memory died in its recovery. **Still open, in whole or in part.**
+- [K141](bugs/K141-drain-left-calls-to-replay.md): a drain left an idle actor's calls to be replayed, so a rolling update killed it.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.

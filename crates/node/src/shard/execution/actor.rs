@@ -316,7 +316,7 @@ impl Host {
         if is_leaving != std::mem::replace(&mut self.is_leaving, is_leaving) {
             // Its worker may have passed over the last order, as not yet worth an image.
             let has_history = || ledger.tables().job(self.job).is_some_and(|job| !job.indices().is_empty());
-            self.must_ask_again = is_leaving && (self.is_tied(ledger) || (self.is_suspending && has_history()));
+            self.must_ask_again = is_leaving && (self.is_tied(ledger) || has_history());
         }
     }
 
