@@ -30,8 +30,19 @@ The tests are `dormant_task_repeats_call_after_native_read.py`, and three in `te
 On a machine that was full, or with `UPWELL_BLOCKED_TASKS`, an extension's `mkdir` or `send` was made again with no fault. Stubs now count the calls of libc that make, move or remove a name, open a file
 for writing, send a message or signal another process (`python/src/noise`). A worker that has made one refuses. The test is `tests/bugs/calls/dormant_task_repeats_native_mkdir.py`, which tries only `mkdir`.
 
+## Any other system call
+
+A change by another function, such as `mknod` or `ioctl`, or by a call that passes libc by, was still made again. No list of functions could be complete, so the kernel now shows every call of a worker's first task
+(`python/src/noise/filter.rs`). At the first that is not known to be harmless the filter is lifted, the call is made as it was, and the task keeps its process.
+
+It is *syscall user dispatch*, and not seccomp. So it needs no `no_new_privs`, passes to no thread or child, and is lifted before anything blocks or handles SIGSYS. Only a worker that starts beside 128 others
+of its template has it, or any with `UPWELL_BLOCKED_TASKS`. The rest are never made dormant.
+
+The test is `tests/bugs/calls/dormant_task_repeats_unwatched_change.py`. To look for harm, 439 tests of tasks, crashes, images, signals, PyTorch and the standard library were run once with the filter in every worker, and all passed.
+
+It costs a signal for each system call of such a task, which was not measured. A deep program keeps up to 128 more processes, and more tasks refuse.
+
 ## Still open
 
-A change by any other function, such as `mknod` or `ioctl`, or by a system call that passes libc by, is still made again on such a machine (`tests/bugs/calls/dormant_task_repeats_unwatched_change.py`).
-So is every one where there are no stubs, which is anywhere but on x86-64 with glibc. No list of functions could be complete, and a filter in the kernel, which would be, has not been tried.
-To keep every worker that has an extension module would end a deep program that uses one for lack of memory.
+There is no such filter before Linux 5.11, in a sandbox that refuses it, or anywhere but on x86-64 with glibc. A rarer call is still made again there (`tests/bugs/calls/dormant_task_repeats_change_with_no_filter.py`).
+So is every one where there are no stubs either. To keep every worker that has an extension module would end a deep program that uses one for lack of memory. Filters for other processors have not been tried.

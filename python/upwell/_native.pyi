@@ -393,6 +393,12 @@ class Noise:
         """For the template. Native draws are noticed only on x86-64 with glibc, and only in Python's threads."""
 
     @staticmethod
+    def begin_filter(is_wanted: bool, /) -> None:
+        """For a new worker. If the kernel can show each system call, its task is dormant only if all were harmless."""
+
+    @staticmethod
+    def end_filter() -> None: ...
+    @staticmethod
     def ahead_of_outputs(take_savepoint: Callable[[], object]) -> None:
         """It is called ahead of each submission and each item, while there is noise that has not been taken."""
 

@@ -32,6 +32,10 @@ _SIGNAL_CHECK_S = 2.0
 _REPORT = struct.Struct("<iii")
 """A worker's PID, the descriptor whose pipe is enclosed or else `_ENDED`, and its wait status."""
 _ENDED = 0
+_MANY_WORKERS = 128
+"""Only those that start beside so many pay for the filter of system calls, without which no task is made dormant."""
+
+_workers: set[int] = set()
 
 
 def main() -> None:
@@ -59,7 +63,9 @@ def main() -> None:
             os.write(control, b"R")
     while (keys := _await_requests(control, others, surroundings, variables)) is not None:
         for origin in others.poll(keys) if others else [Origin(key, has_variables=True) for key in keys]:
-            if _fork() == 0:
+            if pid := _fork():
+                _workers.add(pid)
+            else:
                 if others:
                     others.close(origin)
                 else:
@@ -92,6 +98,7 @@ def _await_requests(
 def _report_ends(control: int) -> None:
     with contextlib.suppress(OSError):  # It has no workers, or no node.
         while (ending := os.waitpid(-1, os.WNOHANG))[0]:
+            _workers.discard(ending[0])
             os.write(control, _REPORT.pack(ending[0], _ENDED, ending[1]))
 
 
@@ -164,7 +171,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
                 sys.breakpointhook = _refuse_breakpoint
             with out_of_the_way():
                 worker = Worker(socket, surroundings)
-            worker.serve()
+            worker.serve(may_be_dormant=len(_workers) >= _MANY_WORKERS or "UPWELL_BLOCKED_TASKS" in os.environ)
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)
     finally:

@@ -22,7 +22,7 @@ def main() -> None:
     sys.breakpointhook = debugger.set_trace
     if debugger.MANNER == "step":
         debugger.stop_at_first_line()
-    worker.serve()
+    worker.serve(may_be_dormant=False)
 
 
 if __name__ == "__main__":

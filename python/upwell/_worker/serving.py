@@ -56,6 +56,7 @@ class Worker:
         self._library = Library(self._session, surroundings)
         self._output = Output(self._session)
         self._performer = Performer(self._session)
+        self._is_new = True
         self._past_turns: list[PastTurns] = []
         self._limited_calls: collections.Counter[int] = collections.Counter()
         """How often each function that has `max_calls` has been run here."""
@@ -69,11 +70,11 @@ class Worker:
         self.snapshots = Snapshotter(self._session)
         interruptions.listen(self._performer)
 
-    def serve(self) -> NoReturn:
+    def serve(self, *, may_be_dormant: bool) -> NoReturn:
         """Runs every task on the main thread. Anything that escapes an order ends the whole process."""
         while True:
             try:
-                self._obey()
+                self._obey(may_be_dormant)
             except BaseException as error:
                 if not isinstance(error, KeyboardInterrupt) or process.actor:
                     self.die_of(error)
@@ -83,13 +84,16 @@ class Worker:
                 queues.end_task()
                 self._performer.withdraw()
 
-    def _obey(self) -> NoReturn:
+    def _obey(self, may_be_dormant: bool) -> NoReturn:
         while True:
             order = self._orders.next_order()
             actor = process.actor
             if type(order) is Run:
                 if actor is None:
-                    self._run(order)
+                    if self._is_new:
+                        self._run_first(order, may_be_dormant)
+                    else:
+                        self._run(order)
                     if self._library.holds:
                         self._library.release_unleaked()
                 else:
@@ -165,6 +169,15 @@ class Worker:
     def finish_call(self, outcome: Outcome, checkpoint: Outgoing | None = None) -> None:
         self._output.finish_lines()
         self._orders.finish(outcome[0], checkpoint, outcome[1])
+
+    def _run_first(self, run: Run, may_be_dormant: bool) -> None:
+        """No later task is made dormant, nor is an actor."""
+        self._is_new = False
+        Noise.begin_filter(may_be_dormant and run.kind == "task")
+        try:
+            self._run(run)
+        finally:
+            Noise.end_filter()
 
     def _run(self, run: Run) -> None:
         label, returns, args, needed = run.open()

@@ -1,4 +1,4 @@
-# Bug W2: open.
+# Bug W2: fixed.
 """Each task of a deep chain claims a name by `mknod`, and waits for the next. No fault, but the machine has room
 for only four. One that was made dormant makes its file again, and raises `FileExistsError`."""
 

@@ -80,7 +80,7 @@ pub fn is_watching() -> bool {
     IS_IGNORED.get().is_some()
 }
 
-fn is_ignored() -> bool {
+pub fn is_ignored() -> bool {
     // SAFETY: the key is never deleted.
     IS_IGNORED.get().is_none_or(|key| !unsafe { libc::pthread_getspecific(*key) }.is_null())
 }

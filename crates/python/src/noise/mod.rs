@@ -3,6 +3,8 @@
 mod acts;
 mod addresses;
 mod draws;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+mod filter;
 pub mod guard;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
@@ -89,6 +91,18 @@ impl Noise {
     #[staticmethod]
     fn watch() {
         draws::watch();
+    }
+
+    #[staticmethod]
+    fn begin_filter(_is_wanted: bool) {
+        #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+        filter::begin(_is_wanted);
+    }
+
+    #[staticmethod]
+    fn end_filter() {
+        #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+        filter::end();
     }
 
     #[staticmethod]

@@ -11,6 +11,7 @@ use std::{mem, ptr, slice};
 
 use super::acts::SOCKET_MODULES_CODE;
 use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
+use super::filter::ENGINES_CODE;
 
 const C: &CStr = c"libc.so.6";
 const CPP: &CStr = c"libstdc++.so.6";
@@ -138,6 +139,9 @@ unsafe extern "C" fn rebind_library(library: *mut libc::dl_phdr_info, _: usize, 
             let end = (start + segment.p_filesz as usize) / size_of::<usize>() * size_of::<usize>();
             if (start..end).contains(&(pyo3::ffi::Py_IsInitialized as *const c_void).addr()) {
                 INTERPRETERS_CODE.get_or_init(|| start..end);
+            }
+            if (start..end).contains(&(install as *const c_void).addr()) {
+                ENGINES_CODE.get_or_init(|| start..end);
             }
             let name = if library.dlpi_name.is_null() { c"" } else { CStr::from_ptr(library.dlpi_name) };
             if segment.p_flags & libc::PF_X != 0 && name.to_string_lossy().contains("/_socket.") {
