@@ -8,6 +8,8 @@ import resource
 import signal
 from typing import Any
 
+from upwell._worker.inputs.handlers import as_given
+
 _SIGNALS = [int(number) for number in signal.valid_signals()]
 _TIMERS = signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF
 _LIMITS = [number for name, number in vars(resource).items() if name.startswith("RLIMIT_")]
@@ -21,7 +23,7 @@ class Table(dict[Any, Any]):
 
 def read_handlers(_: Any) -> Table:
     """But for those that native code has set, which cannot be seen."""
-    return Table({number: it for number in _SIGNALS if (it := _signal.getsignal(number)) is not None})
+    return Table({number: as_given(it) for number in _SIGNALS if (it := _signal.getsignal(number)) is not None})
 
 
 def write_handlers(_: Any, saved: Table) -> None:

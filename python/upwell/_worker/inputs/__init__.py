@@ -15,12 +15,14 @@ from upwell._worker.inputs import (
     entropy,
     files,
     gauges,
+    handlers,
     hashes,
     http_clients,
     importing,
     locations,
     native_files,
     numpy_clock,
+    parallel,
     pools,
     processes,
     queues,
@@ -42,6 +44,8 @@ def install() -> None:
     importing.install()
     numpy_clock.install()
     hashes.install()
+    handlers.install()
+    parallel.install()
 
 
 def save() -> Any:

@@ -1,0 +1,14 @@
+# R130: an actor whose time limit had been reached died in its replay
+
+**How it showed.** A call limited a `get` by `signal.alarm`, with a handler that raised. In the replay the result was ready at once, no alarm rang, and the reply differed.
+
+**Found by** a tester of the Python API.
+
+**Cause.** Nothing recorded a signal, and nothing can deliver one at the same instruction again.
+
+**Fix.** A run of the user's handler is [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed), and so is a library's if it raises (`_worker/inputs/handlers.py`).
+It shares the limits of other noise: a step that cannot be saved just then is replayed as before.
+
+**Test.** `tests/bugs/extras/actor_whose_alarm_rang_dies.py`.
+
+**Cost.** A savepoint ahead of the first output after each such signal, or a checkpoint with the reply. With a timer that ticks faster than an actor is called, that is every call. Not measured.

@@ -1,0 +1,44 @@
+"""No replay would get a signal at the same point, so a run of its handler is noise: the process is saved after it."""
+
+from __future__ import annotations
+
+import signal
+from types import FrameType
+from typing import Any
+
+from upwell._native import Noise
+from upwell._worker.inputs import sites
+from upwell._worker.inputs.sites import Author
+
+
+class _Heard:
+    """A library's counts only if it raises, as one for a time limit does. The others keep their own house."""
+
+    def __init__(self, handler: Any, author: Author | None) -> None:
+        self.handler, self._is_users = handler, author in (Author.USER, None)
+
+    def __call__(self, number: int, frame: FrameType | None) -> None:
+        try:
+            self.handler(number, frame)
+        except BaseException:
+            Noise.note()
+            raise
+        if self._is_users:
+            Noise.note()
+
+
+def as_given(handler: Any) -> Any:
+    return handler.handler if type(handler) is _Heard else handler
+
+
+def install() -> None:
+    real_set, real_get = signal.signal, signal.getsignal
+
+    def set_handler(signalnum: int, handler: Any) -> Any:
+        code = getattr(getattr(handler := as_given(handler), "func", handler), "__code__", None)
+        author = sites.author_of(code.co_filename) if code else None
+        is_heard = callable(handler) and handler is not signal.default_int_handler and author is not Author.ENGINE
+        return as_given(real_set(signalnum, _Heard(handler, author) if is_heard else handler))
+
+    sites.replace(signal, "signal", set_handler)
+    sites.replace(signal, "getsignal", lambda signalnum: as_given(real_get(signalnum)))

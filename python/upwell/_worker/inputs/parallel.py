@@ -1,0 +1,68 @@
+"""What joblib's own processes have returned. It cuts work into batches by the clock, so the whole list is one input.
+
+A replay does the work again, as it does a pool's, and is then given the first results.
+"""
+
+from __future__ import annotations
+
+import functools
+import itertools
+import pickle
+from collections.abc import Iterator
+from typing import Any
+
+import cloudpickle
+
+from upwell._native import Noise, Recorder
+from upwell._recording import recall, record, unrecorded
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import branches, outside, sites
+from upwell._worker.overlap.spawning import here
+
+_MAX_RESULTS_BYTES = 32 << 20
+
+
+def install() -> None:
+    when_imported("joblib.parallel", _adapt)
+
+
+def _adapt(module: Any) -> None:
+    """Work that stays in this process has no frame of the engine's beneath it, which would rule out savepoints."""
+    if not (real := getattr(module.Parallel, "_get_outputs", None)):
+        return
+
+    def outputs(self: Any, pieces: Any, ahead: Any) -> Any:
+        if not (frame := sites.caller()) or type(self._backend).__name__ != "LokyBackend":
+            return real(self, pieces, ahead)
+        if self.return_generator:
+            Noise.note()
+            return real(self, pieces, ahead)
+        # The caller draws the first few, and whichever thread hears of a result draws the rest.
+        if self._original_iterator is not None and not here.strand and (branch := branches.start("pieces for joblib")):
+            draw = functools.partial(branches.run_as, branch, next, self._original_iterator, None)
+            self._original_iterator = iter(draw, None)
+            pieces = itertools.islice(self._original_iterator, ahead)
+        return _all_at_once(sites.at(frame, "joblib's results"), real(self, pieces, ahead))
+
+    sites.replace(module.Parallel, "_get_outputs", outputs)
+
+
+def _all_at_once(site: int, outputs: Iterator[Any]) -> Iterator[Any]:
+    yield next(outputs)  # This only says that the work has begun.
+    yield from _as_before(site, list(outputs))
+
+
+def _as_before(site: int, results: list[Any]) -> Any:
+    if past := recall(site):
+        pickled = outside.fetch(past[0]) if past[0] else None
+        with unrecorded():
+            return pickle.loads(pickled) if pickled else results
+    try:
+        with unrecorded():
+            pickled = cloudpickle.dumps(results)
+    except Exception:
+        pickled = None
+    is_kept = pickled and len(pickled) <= min(_MAX_RESULTS_BYTES, Recorder.room_bytes())
+    if not record(site, outside.keep(pickled) if pickled and is_kept else None):
+        Noise.note()
+    return results
