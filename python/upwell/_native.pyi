@@ -425,6 +425,10 @@ class Noise:
         """As `take`, and the files that the step has written are forgotten."""
 
     @staticmethod
+    def replace_has_read(has_read: bool) -> bool:
+        """Returns whether native code, in any thread, had opened a file to read it."""
+
+    @staticmethod
     def written() -> list[tuple[str, bool]]:
         """The last files that the step's native code has written, and whether a replay would begin each afresh."""
 

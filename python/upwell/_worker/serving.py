@@ -30,7 +30,7 @@ from upwell._recording import told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, noise, randomness
 from upwell._worker.actors import HostedActor
-from upwell._worker.inputs import made, maps, queues
+from upwell._worker.inputs import made, maps, outside, queues
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -46,6 +46,7 @@ if TYPE_CHECKING:
 
 
 _is_worth_a_look, _take_noise = Recorder.is_worth_a_look, Noise.take_at_reply
+_replace_has_read = Noise.replace_has_read
 
 
 class Worker:
@@ -266,6 +267,8 @@ class Worker:
             locked = self.snapshots.locked_files
             if locked.files and not is_due:
                 is_due = (locked.has_changed() or locked.has_let_go()) and actor.has_images_with_replies()
+            if _replace_has_read(False) and Recorder.is_recording():
+                outside.touch_unrecorded()
             if _is_worth_a_look():
                 is_due = is_due or (locked.has_others() and actor.has_images_with_replies())
                 checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint

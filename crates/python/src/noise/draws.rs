@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 use pyo3::ffi;
 use upwell_client::footprint;
 
-use super::{acts, guard, writes};
+use super::{acts, guard, reads, writes};
 use crate::claims::{is_whole_write_lock, undo};
 
 const MAX_CALLERS: usize = 256;
@@ -110,6 +110,15 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         Function::Raise => return acts::handle_own_signal(arguments[0] as c_int),
         _ => {}
     }
+    let opened = match function {
+        Function::Open => Some((arguments[0], arguments[1] as c_int)),
+        Function::OpenAt => Some((arguments[1], arguments[2] as c_int)),
+        Function::OpenStream => Some((arguments[0], flags_of_mode(arguments[1]))),
+        _ => None,
+    };
+    if let Some((path, flags)) = opened.filter(|_| !is_ignored()) {
+        text_at(path).inspect(|path| reads::note(path, flags));
+    }
     // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
     let counts = is_steps_doing;
     let draw = |flags: usize| if flags as u32 == 0 { MADE_NOISE | MAY_HAVE_POOL } else { MADE_NOISE };
@@ -118,9 +127,9 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         Function::GetEntropy => draw(0),
         Function::Syscall if arguments[0] == libc::SYS_getrandom as usize => draw(arguments[3]),
         Function::GetPid => ASKED_PID,
-        Function::Open if counts() => handle_open(arguments[0], arguments[1] as c_int),
-        Function::OpenAt if counts() => handle_open(arguments[1], arguments[2] as c_int),
-        Function::OpenStream if counts() => handle_open(arguments[0], flags_of_mode(arguments[1])),
+        Function::Open | Function::OpenAt | Function::OpenStream if counts() => {
+            opened.map_or(0, |(path, flags)| handle_open(path, flags))
+        }
         Function::Close | Function::CloseStream if (writes::has_updated() || writes::holds_lock()) && counts() => {
             return writes::handle_close();
         }

@@ -6,6 +6,7 @@ mod draws;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod filter;
 pub mod guard;
+mod reads;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
 pub mod writes;
@@ -140,6 +141,11 @@ impl Noise {
         let is_noisy = Self::take();
         writes::forget();
         is_noisy
+    }
+
+    #[staticmethod]
+    fn replace_has_read(has_read: bool) -> bool {
+        reads::replace(has_read)
     }
 
     #[staticmethod]

@@ -136,6 +136,7 @@ def _follow_move(source: str, target: str) -> None:
 def _changing(real: Any, name: str) -> Any:
     def call(*args: Any, **keywords: Any) -> Any:
         if not (asker := outside.asker()):
+            outside.note_stray_change()
             return real(*args, **keywords)
         first = args[0] if args else next((keywords[key] for key in _FIRST_KEYWORDS if key in keywords), None)
         second = args[1] if args[1:] else next((keywords[key] for key in _SECOND_KEYWORDS if key in keywords), None)

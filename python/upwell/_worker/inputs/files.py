@@ -89,12 +89,12 @@ def install() -> None:
 
 
 def _by_handle(real: Any, use: Any) -> Any:
-    def call(*args: Any, **keywords: Any) -> Any:
+    def pass_or_use(*args: Any, **keywords: Any) -> Any:
         if handles.by_descriptor and args and not keywords and (handle := handles.find(args[0])):
             return use(handle, *args[1:])
         return real(*args, **keywords)
 
-    return call
+    return pass_or_use
 
 
 def _status(fd: int) -> os.stat_result:
@@ -129,6 +129,8 @@ def _open_object(
     if buffering == -1 and (opener or handles.find(file)):  # Otherwise it follows the file system.
         buffering = io.DEFAULT_BUFFER_SIZE
     opened = _real_open(file, mode, buffering, encoding, errors, newline, closefd, opener)
+    if opener is None and type(file) is not int and opened.writable():
+        outside.note_stray_change()
     buffered = getattr(opened, "buffer", opened)
     raw: Any = getattr(buffered, "raw", buffered)
     handle = handles.by_descriptor.get(raw.fileno()) if opener or type(file) is int else None

@@ -304,6 +304,7 @@ class Handle:
             data = view.tobytes() if not view.c_contiguous or not view.nbytes else view.cast("B")
         self._is_changed = True
         if not Recorder.is_recording() and not self._is_complete:
+            outside.note_stray_change()
             self._go_live(may_create=True)
             return write(self.descriptor, data)
         if not self._is_author:

@@ -10,7 +10,9 @@ import threading
 from typing import Any
 
 from upwell._native import Recorder
+from upwell._process import process
 from upwell._recording import site_of
+from upwell._worker.inputs import native_reads
 
 
 class _Importers(threading.local):
@@ -35,6 +37,9 @@ def install() -> None:
 
     def enter(self: Any) -> None:
         real_enter(self)
+        if process.actor and not _importers.ids:  # What an import reads is taken to be its module.
+            self.upwell_reads = native_reads.unseen()
+            self.upwell_reads.__enter__()
         was_paused = Recorder.set_paused(False)  # Even then it draws from the step's generators.
         branch = Recorder.branch()
         Recorder.set_paused(was_paused)
@@ -46,6 +51,8 @@ def install() -> None:
         if hasattr(self, "upwell_outer"):
             Recorder.enter(self.upwell_outer)
             _importers.ids.pop()
+        if hasattr(self, "upwell_reads"):
+            self.upwell_reads.__exit__(None, None, None)
         real_exit(self, *args)
 
     manager.__enter__, manager.__exit__ = enter, leave

@@ -12,7 +12,7 @@ from typing import Any
 
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import files, outside, questions, sites
+from upwell._worker.inputs import disks, files, native_reads, outside, questions, sites
 from upwell._worker.inputs.sites import Author
 
 _READERS = {
@@ -24,6 +24,7 @@ _READERS = {
     "pyarrow.parquet": "read_table read_metadata read_schema",
     "pyarrow.parquet:ParquetFile": "__init__",
     "pyarrow.feather": "read_table read_feather",
+    "polars": "read_avro read_csv read_ipc read_ipc_stream read_json read_ndjson read_parquet",
     "mujoco:MjModel": "from_xml_path from_binary_path",
 }
 
@@ -49,9 +50,12 @@ def _reading(real: Any, name: str) -> Any:
         path = _local_path(args[place], keywords) if args[place:] else None
         asker = outside.asker() if path else None
         past = _past_of(*asker, path, may_be_folder=name == "read_table") if path and asker else None
-        if not path or past is None:
+        if not path or not asker or (past is None and not disks.exists(path)):  # It may be a pattern.
             return real(*args, **keywords)
-        with _copy_of(path, past) as copy:
+        if past is None:
+            with native_reads.openings_ignored():
+                return real(*args, **keywords)
+        with _copy_of(path, past) as copy, native_reads.openings_ignored():
             return real(*args[:place], copy, *args[place + 1 :], **keywords)
 
     return read

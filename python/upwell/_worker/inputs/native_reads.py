@@ -1,18 +1,18 @@
 """Notices that an actor's call has read a file by way of C, as SQLite, HDF5 and image decoders do.
 
-Nothing can record what such code reads, but the kernel counts the bytes that each thread has read.
+Nothing can record what such code reads, but the kernel counts the bytes that each thread has read. That
+misses a map and a library's own threads, so to open a file is noticed too.
 """
 
 from __future__ import annotations
 
 import contextlib
 import os
-import sys
 import threading
 from collections.abc import Iterator
 
 from upwell._descriptors import out_of_the_way
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
 from upwell._process import process
 from upwell._worker.imports import reads_noted
 
@@ -25,7 +25,9 @@ class NativeReads:
 
     def __init__(self) -> None:
         self._counters = _open_counters()
-        self._counted_bytes = self._modules = 0
+        self._counted_bytes = 0
+        self.take_bytes()
+        Noise.replace_has_read(False)
         process.snapshot_hooks.append(self)
 
     def before_snapshot(self) -> list[int]:
@@ -41,13 +43,14 @@ class NativeReads:
         """Leaves out what is read meanwhile."""
         earlier_bytes = self.take_bytes()
         try:
-            yield
+            with openings_ignored():
+                yield
         finally:
             self.take_bytes()
             self._counted_bytes -= earlier_bytes
 
     def take_bytes(self) -> int:
-        """Since last time. What is read while a module is being imported is taken to be that module."""
+        """Since last time."""
         if self._counters is None:
             return 0
         try:
@@ -58,9 +61,18 @@ class NativeReads:
         except (OSError, ValueError):  # User code has closed it.
             self._counters = None
             return 0
-        read_bytes, has_imported = counted_bytes - self._counted_bytes, len(sys.modules) != self._modules
-        self._counted_bytes, self._modules = counted_bytes + len(text) - _WAKE_UP_BYTES, len(sys.modules)
-        return 0 if has_imported else max(read_bytes, 0)
+        read_bytes = counted_bytes - self._counted_bytes
+        self._counted_bytes = counted_bytes + len(text) - _WAKE_UP_BYTES
+        return max(read_bytes, 0)
+
+
+@contextlib.contextmanager
+def openings_ignored() -> Iterator[None]:
+    had_read = Noise.replace_has_read(False)
+    try:
+        yield
+    finally:
+        Noise.replace_has_read(had_read)
 
 
 def unseen() -> contextlib.AbstractContextManager[None]:

@@ -9,12 +9,13 @@ from __future__ import annotations
 import os
 import pickle
 import sys
+import threading
 import zlib
 from collections.abc import Callable
 from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
-from upwell._native import Performer, Recorder
+from upwell._native import Noise, Performer, Recorder
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import markers, sites
@@ -211,6 +212,17 @@ def asker(depth: int = 1) -> tuple[FrameType, Author] | None:
     if frame is None or not sites.is_by(frame, Author.ENGINE):
         return caller, Author.PACKAGE if frame and sites.is_by(frame, Author.PACKAGE) else Author.USER
     return (caller, Author.USER) if any(part in frame.f_code.co_filename for part in _RUNNERS) else None
+
+
+def note_stray_change() -> None:
+    """For a stand-in. A library's thread may outlive the step that started it, and then has no tape. A replay of a
+    plain actor's calls would have it make its changes again, so the next reply is given a checkpoint."""
+    if not process.actor or process.actor.overlap or threading.get_ident() == threading.main_thread().ident:
+        return
+    is_paused = Recorder.set_paused(False)
+    Recorder.set_paused(is_paused)
+    if not is_paused and not Recorder.is_recording() and not sites.is_importing(sys._getframe()):
+        Noise.note()
 
 
 def path_of(argument: Any) -> str | None:

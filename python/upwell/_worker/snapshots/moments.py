@@ -34,13 +34,15 @@ _WRAPPERS = tuple(f"{_OURS}_worker/{it}.py" for it in ("inputs/branches", "overl
 """They only start a thread, or pass its waits on."""
 _LOOP_RUNNERS = {(_OURS + "_worker/inputs/wakeups.py", function) for function in ("run_forever", "_run_once")}
 """They are beneath all that any event loop does."""
+_PASSER = _OURS + "_worker/inputs/files.py", "pass_or_use"
+"""It is above a thread that waits in `os.read`."""
 _MAX_EVENTS = 2000
 """Looking slows the code down, so it is given up after so many calls and returns, until next time."""
 
 
 def _is_engines(frame: FrameType) -> bool:
     file = frame.f_code.co_filename
-    if (file, frame.f_code.co_name) in _LOOP_RUNNERS:
+    if (file, frame.f_code.co_name) in _LOOP_RUNNERS or (file, frame.f_code.co_name) == _PASSER:
         return False
     return file.startswith((_OURS, "<frozen importlib.")) and not file.startswith(_AS_ANY_LIBRARY)
 

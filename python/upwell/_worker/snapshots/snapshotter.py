@@ -46,6 +46,7 @@ _FIRST_IN_A_STEP_S = 10.0
 """A step that has worked for less is simply run again."""
 _PICKLE_GAP_S = 10.0
 _WRITER_TICK_S = 0.001
+_THREADS_PATIENCE_S = 0.5
 _FAILURES_BEFORE_PICKLES = 3
 """Until then a replay is short enough, and is exact where a pickle may not be."""
 _FIRST_AFTER_UPDATE_S = 0.1
@@ -173,6 +174,8 @@ class Snapshotter:
             return False
         with unrecorded(), signals.deferred():
             self._await_writer()
+            if process.actor and process.actor.is_replying:
+                _await_threads()
             self.is_in_use = self._has_no_pickle = True
             for _ in range(_FAILURES_BEFORE_PICKLES):  # A machine that was asked may just have died.
                 failures = self._pace.failures
@@ -486,6 +489,13 @@ class Snapshotter:
             f"recovery would take as long as that did: `upwell list actors` shows both for an actor. {cure}"
         )
         self._session.warn_once(run.driver, f"snapshot:{subject}", warning)
+
+
+def _await_threads() -> None:
+    """A library's may only just have answered the call, and be on its way back to its wait."""
+    deadline_s = time.monotonic() + _THREADS_PATIENCE_S
+    while moments.busy_thread(()) and time.monotonic() < deadline_s:
+        time.sleep(_WRITER_TICK_S)
 
 
 def _await_image(writer: ImageWriter) -> None:

@@ -1,0 +1,17 @@
+# F123: what a library's thread had written for an actor's calls was written again
+
+**How it showed.** Five calls each added one to a Zarr array. After a node's death it held ten. Five lines that were logged by loguru with `enqueue=True` became ten too. Nothing was said.
+
+**Found by** a tester of third-party libraries.
+
+**Cause.** Each library starts a thread in the constructor, which outlives that step and so has no tape. [K23](K23-listener-logs-twice.md) had cured that for one class alone.
+
+**Fix.** A change to a file by such a thread is noise, so a plain actor's next reply has a checkpoint (`note_stray_change` in `_worker/inputs/outside.py`). Two things then kept those actors from a snapshot.
+A thread that waited in `os.read` seemed to be in the engine's code. And Zarr's was at times still on its way back from answering the call, so a reply now waits up to 0.5 s for threads to come to rest.
+
+**Test.** `tests/bugs/files/thread_of_a_library_appends_twice.py`.
+
+**Cost.** An actor whose library writes for each call is checkpointed with each reply. Not measured.
+
+**Still open.** What the thread wrote since the last reply is written again. So is all since the last checkpoint if the actor's calls overlap (`thread_of_a_library_appends_twice_for_an_async_actor.py`), or if the thread keeps open a file that it
+opened after its step had ended. Nothing has been tried for those.
