@@ -24,8 +24,11 @@ We tried keeping room for a checkpoint, and ordering one ahead of the next call.
 
 Where nodes share a disk, several may write their logs again at once. In this test the free room has fallen to 1 MB for a moment, though no node stopped.
 
-**Still open.** A call that others have seen is not failed (`admitted/seen_call_waits_for_room_for_ever.py`). Where calls overlap, a reply may have shown what an open call has done so far, and no replay could give that reply
-without it. So that call waits for room, with a warning, and each newer one raises. So does a call that was open when its worker died.
-A replay could raise the error inside the call, where its record ends. That was not tried.
+**A call that others have seen** cannot be failed in that way. Where calls overlap, a reply may have shown what an open call has done so far, and no replay could give that reply without it. So such a call now asks for room before
+it is given 1 MiB or more of entropy, or of the output of `subprocess.run`. If there is none after ten seconds, that read raises inside the call, and the error is recorded in its place. The worker and its other calls go on.
+The test is `admitted/seen_call_is_refused_a_large_input.py`. The cost is a new request, and a round trip to the node for each such read (not measured).
+
+**Still open.** A seen call that reads too much in small pieces, or in other ways, waits for room, with a warning, and each newer one raises (`admitted/seen_call_waits_for_room_for_ever.py`). So does a call that was open when its worker died.
+To raise at any read was not tried. A socket's or a stream's bytes have been taken by then, so code that caught the error and read on would miss them in silence, which is worse than the wait.
 
 **A large file's contents** are a value of their own. If that does not fit, [the file is not recorded](F5-half-live.md). [Other large inputs](S70-large-input-left-out.md) wait, and raise.

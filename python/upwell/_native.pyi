@@ -594,6 +594,9 @@ class Caller:
     def keep_gpus(self, former: list[int]) -> list[int]:
         """Returns all of the node's GPUs, and first those that this actor then has."""
 
+    def lack_of_room(self, size_bytes: int) -> str | None:
+        """Why the thread's step is not to use an input of this size, if it is not. It may wait for room first."""
+
     def is_call(self, ref: ObjectRef[Any]) -> bool: ...
     def consume(self, result: ObjectRef[Any], count: int | None) -> None:
         """With None, the producer never waits for its reader again."""

@@ -29,6 +29,18 @@ impl Caller<'_> {
         Ok(matches!(exchange.drive(host, state, question)??, Some(Answer::Ready(indices)) if !indices.is_empty()))
     }
 
+    /// Why the thread's step is not to use an input of this size, if it is not. See [`Op::MayRecord`].
+    pub fn lack_of_room(self, host: &impl Host, size_bytes: u64) -> Result<Option<String>, Error> {
+        let author = &self.0.author;
+        let mut state = author.exchange.open()?;
+        let step = state.session.within(author.contexts.get());
+        let question = Question::new(state.now(), &mut state.session, step, Op::MayRecord(size_bytes));
+        match author.exchange.drive(host, state, question)?.map_err(Error::from) {
+            Err(Error::Stuck(reason)) => Ok(Some(reason)),
+            other => other.map(|_| None),
+        }
+    }
+
     /// Tells the producer of a paced stream how many of its items have been taken.
     pub fn consume(self, task: TaskId, count: u32) -> Result<(), Error> {
         self.0.author.exchange.open()?.speak().tell(None, Op::Consume { task, count });

@@ -220,6 +220,9 @@ pub enum Op {
     AcceptDormancy(u64),
     /// It takes the place of any earlier one. Only the runtime reads it.
     Will(Box<Will>),
+    /// The step `within` is about to use an input of this many bytes. It waits for room as that would, and is answered
+    /// by an empty [`Reply::Ready`]. If there is none, and the step cannot be left out of a replay, by a [`Reply::Stuck`].
+    MayRecord(u64),
 }
 
 /// How a submitted script's node is to finish its step, if its process exits or has crashed for the last
@@ -307,6 +310,7 @@ impl Op {
             Op::Consume { .. }
             | Op::IsCall(_)
             | Op::KeepGpus(_)
+            | Op::MayRecord(_)
             | Op::Branch(_)
             | Op::Follow(_)
             | Op::Inputs { .. }
@@ -434,6 +438,7 @@ pub enum Reply {
         indices: Vec<u32>,
     },
     /// Ends a driver's get or wait that depends on a quarantined shard. The same read may succeed later.
+    /// It also refuses an [`Op::MayRecord`].
     Stuck {
         number: u64,
         reason: String,

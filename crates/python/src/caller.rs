@@ -36,6 +36,10 @@ impl Caller {
         self.client().is_call(&self.0.get().host(py), self.task_of(object)?).or_raise()
     }
 
+    fn lack_of_room(&self, py: Python, size_bytes: u64) -> PyResult<Option<String>> {
+        self.client().lack_of_room(&self.0.get().host(py), size_bytes).or_raise()
+    }
+
     fn keep_gpus(&self, py: Python, former: Vec<u32>) -> PyResult<Vec<u32>> {
         self.0.get().client.keep_gpus(&self.0.get().host(py), former).or_raise()
     }

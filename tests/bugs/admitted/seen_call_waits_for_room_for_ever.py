@@ -1,6 +1,7 @@
 # Bug S25: open.
-"""Another reply shows what an async call has done so far, and that call then reads more than the disks have room to
-record. It waits for room for as long as that lasts. It should raise `OutOfDiskError`, and keep what was shown."""
+"""Another reply shows what an async call has done so far, and that call then reads, in small pieces, more than the
+disks have room to record. It waits for room for as long as that lasts. It should raise `OutOfDiskError`, and keep
+what was shown."""
 
 import asyncio
 
@@ -15,7 +16,7 @@ class Camera:
     async def read(self, size):
         self.is_open = True
         await self.trigger.wait()
-        return len(os.urandom(size))
+        return sum(len(os.urandom(size // 100)) for _ in range(100))
 
     async def look(self):
         return self.is_open

@@ -24,7 +24,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, disks, entropy, handles, locations, outside, sites
+from upwell._worker.inputs import branches, disks, entropy, handles, locations, outside, room, sites
 from upwell._worker.inputs.outside import Request, Summary
 from upwell._worker.overlap.origins import users_request
 from upwell._worker.overlap.spawning import here
@@ -181,19 +181,25 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         def run_and_watch() -> Any:
             watch.begin()
             try:
-                return act()
+                result = act()
             finally:
                 trace = watch.end()
                 was_paused = Recorder.set_paused(False)
                 record(site ^ 1, trace)
                 Recorder.set_paused(was_paused)
+            room.require(_output_bytes(result))
+            return result
 
         request.begin()
         result = request.carry_out(run_and_watch)
-        outside.touch(sum(len(getattr(result, stream, None) or "") for stream in ("stdout", "stderr")))
+        outside.touch(_output_bytes(result))
         return result
 
     return _run_command
+
+
+def _output_bytes(result: Any) -> int:
+    return sum(len(getattr(result, stream, None) or "") for stream in ("stdout", "stderr"))
 
 
 class _Child:

@@ -14,7 +14,8 @@ from typing import Any
 from upwell._native import Noise, Recorder
 from upwell._recording import pause
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import sites
+from upwell._worker.inputs import room, sites
+from upwell.exceptions import OutOfDiskError
 
 _SEED_BYTES = 32
 
@@ -50,7 +51,15 @@ def fresh(size: int) -> bytes:
 def draw(site: int, size: int) -> bytes:
     entropy = Recorder.recall(site)
     if entropy is None:
+        if size >= room.LARGE_BYTES and Recorder.branch():
+            try:
+                room.require(size)
+            except OutOfDiskError as error:
+                Recorder.record(site, str(error).encode())
+                raise
         Recorder.record(site, entropy := fresh(size))
+    elif len(entropy) < room.LARGE_BYTES <= size:
+        raise OutOfDiskError(entropy.decode())
     elif _inherited:
         next(_inherited[1])  # Its other threads draw what follows.
     return entropy

@@ -560,20 +560,27 @@ impl Executor {
         self.pump(cx, ledger, keeper, id.job);
     }
 
+    pub fn may_abort(&self, ledger: &Ledger, task: Option<TaskId>) -> bool {
+        task.and_then(|task| self.attempts.get(&task)).is_some_and(|attempt| self.may_leave_out(ledger, attempt))
+    }
+
+    fn may_leave_out(&self, ledger: &Ledger, attempt: &Attempt) -> bool {
+        let host = self.actor_on(attempt.session).and_then(|actor| self.hosts.get(&actor));
+        let job = ledger.tables().job(attempt.step.job).filter(|job| job.is_open(attempt.step.index));
+        job.is_some_and(|job| {
+            host.is_none_or(|host| {
+                (host.allows_overlap() || host.running() == Some(attempt.step))
+                    && (job.has_one_thread() || attempt.step.index == 0 || host.has_not_shown(attempt))
+            })
+        })
+    }
+
     /// Fails what the worker is running, as far as a replay can do without it. If it fails anything, the worker must go.
     ///
     /// Where an actor has several threads, one may have shown what another's call has done so far. That call stays.
     pub fn abort(&mut self, cx: &mut Context, ledger: &mut Ledger, worker: SessionId, failure: &Failure) -> bool {
         let host = self.actor_on(worker).and_then(|actor| self.hosts.get(&actor));
-        let may_go = |attempt: &&Attempt| {
-            let job = ledger.tables().job(attempt.step.job).filter(|job| job.is_open(attempt.step.index));
-            job.is_some_and(|job| {
-                host.is_none_or(|host| {
-                    (host.allows_overlap() || host.running() == Some(attempt.step))
-                        && (job.has_one_thread() || attempt.step.index == 0 || host.has_not_shown(attempt))
-                })
-            })
-        };
+        let may_go = |attempt: &&Attempt| self.may_leave_out(ledger, attempt);
         let on_worker = self.attempts.values().filter(|attempt| attempt.session == worker);
         let steps: BTreeSet<_> = on_worker.filter(may_go).map(|attempt| attempt.step).collect();
         self.never_sent.extend(host.filter(|_| !steps.is_empty()).map(|host| (host.job, host.first_never_sent())));

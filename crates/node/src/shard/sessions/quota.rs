@@ -20,6 +20,8 @@ const LONG_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 /// Anything larger is data, and not just the cost of asking.
 const TRIFLE_BYTES: u64 = 1 << 10;
+/// More than any disk has, and too little for a sum to overflow.
+const MAX_ASKED_BYTES: u64 = 1 << 60;
 
 /// What the copies have written is in their reports of room this long after it is saved.
 const REPORT_LAG: Duration = Duration::from_millis(300);
@@ -30,7 +32,7 @@ pub(super) enum Ruling {
     /// Its values may have been replaced by the failure.
     Serve,
     Wait,
-    /// For a submission, or for a reply, whose call is then left out of any replay.
+    /// For a submission, for an input that has yet to be used, or for a reply, whose call is then left out of any replay.
     Refuse(Failure),
     /// The worker cannot go on without it, so what it is running fails.
     Abort(Failure),
@@ -82,7 +84,11 @@ pub(super) fn rule(
     caller: &mut Caller,
 ) -> Ruling {
     let request = caller.backlog.front_mut().expect("there is a request");
-    let inputs_bytes = inputs_bytes(&request.op);
+    let inputs_bytes = if let Op::MayRecord(size_bytes) = request.op {
+        size_bytes.min(MAX_ASKED_BYTES)
+    } else {
+        inputs_bytes(&request.op)
+    };
     let claim_bytes = if inputs_bytes > 0 { inputs_bytes + burst.claim_bytes(cx.now, desk.ledger) } else { 0 };
     if !cx.disks.may_lack(size_bytes(&request.op).max(claim_bytes)) {
         caller.short_since = None;
@@ -112,12 +118,18 @@ pub(super) fn rule(
         if !is_logged {
             return refuse(desk, request, asker, failure);
         }
+        let is_question = matches!(request.op, Op::MayRecord(_));
+        let raises = is_question && !desk.executor.may_abort(desk.ledger, request.within);
         if caller.short_since.is_none() {
             desk.ledger.snapshots.want_room(cx.now);
         }
         desk.executor.give_up_fallbacks(cx, desk.ledger);
         let text = format!("A task or call waits to record what it has read, since {failure}.");
-        return wait_or_abort(cx, desk, caller, driver, Warning { key: "no room for inputs".into(), text }, failure);
+        let warning = Warning { key: "no room for inputs".into(), text };
+        return match wait_or_abort(cx, desk, caller, driver, warning, failure) {
+            Ruling::Abort(failure) if raises => Ruling::Refuse(failure),
+            ruling => ruling,
+        };
     }
 
     let refusal = shortage_for_data(cx, desk, &request.op, asker);

@@ -117,6 +117,9 @@ impl Desk<'_> {
                 (Op::Finish(_), failure @ Some(_)) if let Some(task) = asker.reader.task => {
                     self.executor.withdraw(cx, self.ledger, self.keeper, task, failure);
                 }
+                (Op::MayRecord(_), Some(failure)) => {
+                    cx.reply(session, Reply::Stuck { number, reason: failure.to_string() });
+                }
                 (op, _) => self.carry_out(cx, asker, lease, op),
             }
         }
@@ -208,6 +211,7 @@ impl Desk<'_> {
                 let indices = self.executor.keep_gpus(id.session, &former);
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });
             }
+            Op::MayRecord(_) => cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() }),
             Op::IsCall(task) => {
                 let indices = Vec::from_iter(self.ledger.tables().is_call(task).then_some(0));
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });
