@@ -102,7 +102,8 @@ impl Past {
         if job.spec().keeps_no_history() {
             return Err("its actor keeps no history".into());
         }
-        let steps = || (job.indices().start..end).filter_map(|index| job.step(index));
+        let first = job.savepoint().map_or(job.indices().start, |(index, _)| index);
+        let steps = || (first..end).filter_map(|index| job.step(index));
         let background = job.background();
         let (mut entries, mut input_bytes, mut room) = (0, 0, MAX_RECORDING_BYTES);
         for step in steps().chain(background.map(|it| &it.step)) {

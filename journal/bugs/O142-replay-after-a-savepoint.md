@@ -1,0 +1,13 @@
+# O142: `upwell replay` could not run a call of an actor that had a savepoint
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** It ended with "its worker has loaded the wrong modules".
+
+**Cause.** The recording had the savepoint, and all the steps since the last checkpoint. A restored image wants the step in which it was taken.
+
+**Fix.** The recording begins at that step, as a recovery does.
+
+**Test.** `commands/replay_fails_after_a_savepoint.py`.
+
+**Cost.** None.
