@@ -46,6 +46,7 @@ impl Absences {
         let is_restorable = || job.group().is_none() && !job.spec().keeps_no_history();
         self.0.contains_key(&job.spec().driver)
             && job.actor.as_ref().is_some_and(|actor| !actor.options().detached && is_restorable())
+            && !job.is_detached
             && !job.indices().rev().any(|index| job.is_open(index))
     }
 }

@@ -56,6 +56,8 @@ pub(crate) struct Host {
     first_new: u64,
     /// How many replies, submissions and the like its worker has made.
     pub outputs: u64,
+    /// Of those, the submissions.
+    pub submissions: u64,
     /// Its background has grown since the last attempt at a checkpoint.
     pub has_new_turns: bool,
     /// What of its background's history the worker has yet to repeat, until it has been told that there is no more.
@@ -133,6 +135,7 @@ impl Host {
             scripted: 0,
             first_new: 0,
             outputs: 0,
+            submissions: 0,
             has_new_turns: false,
             background_replayed: Some(background),
             disowned: 0,

@@ -35,8 +35,8 @@ pub(crate) struct Suspension {
     look_at: Option<Time>,
     announce_at: Option<Time>,
     shards_told: usize,
-    /// The idle actors that have workers: where each one's log ends, and since when.
-    idle: BTreeMap<TaskId, (u64, Time)>,
+    /// The idle actors that have workers: where each one's log ends, how many calls it has made, and since when.
+    idle: BTreeMap<TaskId, ((u64, u64), Time)>,
     /// When each group that this shard owns was last needed.
     needed_at: BTreeMap<GroupId, Time>,
     /// Actors and groups.
@@ -274,7 +274,7 @@ impl Suspension {
         for actor in hosted {
             let host = executor.hosts.get_mut(&actor).expect("it was just listed");
             let job = tables.job(actor).filter(|job| tables.absences().may_suspend(job));
-            let idle_for = job.map(|job| job.indices().end).map_or(Duration::ZERO, |end| {
+            let idle_for = job.map(|job| (job.indices().end, host.submissions)).map_or(Duration::ZERO, |end| {
                 let since = before.get(&actor).filter(|(earlier, _)| *earlier == end).map_or(now, |(_, since)| *since);
                 self.idle.insert(actor, (end, since));
                 now - since

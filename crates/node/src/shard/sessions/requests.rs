@@ -105,6 +105,7 @@ impl Desk<'_> {
             }
             if let Some(host) = self.executor.host_on(session) {
                 host.outputs += u64::from(op.is_output() && !matches!(op, Op::Turns(_)));
+                host.submissions += u64::from(matches!(op, Op::Submit { .. }));
             }
             match (op, refusal) {
                 (Op::Submit { spec, digest, site }, Some(failure)) => {
