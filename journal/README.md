@@ -148,6 +148,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G60](bugs/G60-pool-forgets-between-chunks.md): a `Pool`'s functions began each chunk afresh.
 - [G70](bugs/G70-pool-splits-a-sentinel.md): a `Pool`'s process had two copies of one object.
 - [G71](bugs/G71-lent-group-loses-its-other-bundles.md): a group that had given room back lost its other bundles too.
+- [G143](bugs/G143-busy-actor-suspended.md): an actor whose own thread was at work was suspended as idle.
 - [G155](bugs/G155-joblib-in-a-replay.md): an actor that had used joblib with Upwell's backend died in its replay.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
@@ -208,6 +209,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O70](bugs/O70-output-on-a-full-disk.md): a submitted script lost its last output on a full disk, or never ended.
 - [O140](bugs/O140-preemption-kills-children.md): Slurm's warning killed a worker's children, and their deaths were saved as results.
 - [O141](bugs/O141-exit-under-slurm.md): under Slurm, `sys.exit()` did not end an actor.
+- [O142](bugs/O142-replay-after-a-savepoint.md): `upwell replay` could not run a call of an actor that had a savepoint.
+- [O144](bugs/O144-shutdown-in-a-job.md): a submitted script's `shutdown()` left its groups and named actors in the way of its next `init()`.
 - [O150](bugs/O150-thread-cannot-close.md): a script's thread could not close what it had opened during an attempt at a snapshot.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**

@@ -335,6 +335,8 @@ def _connect_script(
         session.run_ahead()
     elif run_ahead is not None and session.runs_ahead:
         raise RuntimeError("This script asks not to run ahead of the log, but was submitted with --run-ahead.")
+    while process.has_shut_down and process.leftovers:
+        process.leftovers.pop()()  # A group goes after the actors in it.
     environment = _environments.extend(program.environment, runtime_env, attachment)
     program = program.changed(
         namespace=namespace or program.namespace,

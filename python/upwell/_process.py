@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import threading
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from upwell import _native
@@ -125,6 +126,8 @@ class Process:
         """The submitted one that this worker runs, whose `init()` finds it connected already."""
         self.has_shut_down = False
         """That script has called `shutdown()`, though its worker stays connected."""
+        self.leftovers: list[Callable[[], None]] = []
+        """Each ends something that the script has made, and that its next `init()` must not find in the way."""
         self.actor: HostedActor | None = None
         self.gpu_ids: list[int | str] = []
         self.snapshot_hooks: list[SnapshotHook] = []

@@ -26,7 +26,7 @@ from upwell._interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interfac
 from upwell._method import ActorMethod as ActorMethod
 from upwell._method import LimitedMethod, PendingCalls
 from upwell._native import ObjectRef
-from upwell._process import Engine, attached, process
+from upwell._process import Engine, attached, process, thread
 from upwell._submission import Remote, pack
 from upwell._weak import WeakRef, strong
 from upwell.exceptions import ActorAlreadyExistsError
@@ -42,6 +42,8 @@ _P = ParamSpec("_P")
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 _actor_launch_hook: Callable[..., None] | None = None
+
+_LAST_CALLS_S = 30.0
 
 
 class ActorClassInheritanceException(TypeError):
@@ -120,6 +122,9 @@ class ActorClass(Remote, Generic[_Instance]):
                 "Use another, or get the existing actor with get_actor(). If the program that made it has died with "
                 "its machine, `upwell list actors` shows it and `upwell stop ID` ends it."
             )
+        if name and not is_detached and process.is_script and thread.run and not is_library_calling():
+            namespace = options.get("namespace") or attachment.program.namespace
+            process.leftovers.append(functools.partial(_end_if_named, name, namespace, actor._id))
         return ActorHandle(actor, interface, deterministic)
 
     @property
@@ -255,6 +260,13 @@ def get_actor(name: str, namespace: str | None = None) -> ActorHandle:
     raise ValueError(
         f"Failed to look up actor with name {name!r}. It was never created, has died, or is in another namespace."
     )
+
+
+def _end_if_named(name: str, namespace: str, identity: bytes) -> None:
+    """It first has a while to answer its calls, of which one may be endless."""
+    if (found := _look_up(name, namespace)) and strong(found._upwell_actor)._id == identity:
+        attached().session.get([found.__ray_terminate__.remote()], _LAST_CALLS_S)
+        kill(found)  # That returns only once the name is free.
 
 
 def kill(actor: ActorHandle, *, no_restart: bool = True) -> None:

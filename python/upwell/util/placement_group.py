@@ -11,11 +11,12 @@ import time
 from typing import Any
 
 from upwell import _labels, _names
+from upwell._as_ray import is_library_calling
 from upwell._errors import exception_of
 from upwell._ids import PlacementGroupID
 from upwell._native import Failure, ObjectRef, Recipe, Recorder, adopt
 from upwell._objects import get, wait
-from upwell._process import Membership, attached, process
+from upwell._process import Membership, attached, process, thread
 from upwell._recording import replayed, site_of
 from upwell._submission import pack
 from upwell.exceptions import RaySystemError
@@ -156,6 +157,8 @@ def placement_group(
     group = _handle(ref, listing)
     if not process.is_worker:
         _made_here()[group.id] = group
+    elif process.is_script and thread.run and lifetime is None and not is_library_calling():
+        process.leftovers.append(functools.partial(remove_placement_group, group))
     return group
 
 
