@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import linecache
 import os
 import stat
@@ -22,17 +23,21 @@ if TYPE_CHECKING:
 
 _REMEMBERED_PROGRAMS = 16
 
+_numbers = itertools.count()
+
 
 class Code:
     """A user's function or class, shared by all the `.options()` made from one `@remote`."""
 
     _fingerprint: bytes | None = None
     _stored: dict[str, ObjectRef[Any]] | None = None
+    _is_defined_here = False
     reaches_actors = False
     """It has captured a handle, or looks one up. This is known once it has a ref."""
 
     def __init__(self, target: Any) -> None:
         self.target = target
+        self._is_defined_here = True
 
     def ref(self, attachment: Attachment) -> ObjectRef[Any]:
         """Whatever the code captures is snapshotted here, at its first use in a program."""
@@ -41,13 +46,22 @@ class Code:
         if (ref := stored.get(program.token)) is None:
             try:
                 self.fingerprint()
-                payload = _parcel(self.target, program)
+                payload = _parcel(self.target, program, self._origin(attachment))
             except Exception as error:
                 raise unpicklable(f"{name_of(self.target)}, or something that it refers to", error) from error
             self.reaches_actors = has_handles(payload) or b"get_actor" in payload[2][0]
             ref = session.put_code(payload)
             self._stored = dict([*stored.items(), (program.token, ref)][-_REMEMBERED_PROGRAMS:])
         return ref
+
+    def _origin(self, attachment: Attachment) -> object:
+        """Tells apart definitions that pickle alike, so that a worker does not let them share what they captured."""
+        module, name = getattr(self.target, "__module__", ""), getattr(self.target, "__qualname__", "")
+        if module != "__main__" and getattr(getattr(sys.modules.get(module), name, None), "_code", None) is self:
+            return None  # Each process that imports it has the same.
+        if self._is_defined_here and process.is_worker:  # Its fingerprint is only a hash.
+            return attachment.session.caller_id, next(_numbers)
+        return self.fingerprint()
 
     def fingerprint(self) -> bytes:
         """Stands for this code when a replay's submissions are compared with the first run's.
@@ -63,9 +77,13 @@ class Code:
         return self._fingerprint
 
     def fingerprint_in(self, attachment: Attachment) -> bytes:
-        """With the rest of what the code can see wherever it runs."""
+        """With the rest of what the code can see wherever it runs, but for folders, which a replay may find changed."""
         program = attachment.program
-        return self.fingerprint() + f"{program.environment.key} {program.namespace}".encode()
+        environment = program.environment
+        key = (
+            sorted(environment.env_vars.items()) if environment.working_dir or environment.modules else environment.key
+        )
+        return self.fingerprint() + f"{key} {program.namespace}".encode()
 
     def meaning(self) -> Any:
         """What tells this code from any other in a worker, whatever else that worker has run."""
@@ -123,7 +141,7 @@ class Parcel(NamedTuple):
 
     @staticmethod
     def of(payload: Incoming) -> Parcel:
-        program, path, owners = loads(payload)
+        program, path, owners, *_ = loads(payload)
         # This machine may have lacked a folder under /tmp, and anybody may have made it since.
         path = [entry for entry in path if planters(entry) <= {os.geteuid(), *owners}]
         assert isinstance(payload, tuple)
@@ -137,12 +155,12 @@ class Parcel(NamedTuple):
         return target, definitions
 
 
-def _parcel(target: Any, program: Program) -> Any:
+def _parcel(target: Any, program: Program, origin: object) -> Any:
     pickler = _ListingPickler()
     # The last two are complete by the time that the pickler comes to them.
     _, pieces, buffers, refs = pickler.payload((target, pickler.definitions, pickler.cells))
     path = [os.path.abspath(entry) for entry in sys.path]
-    _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(planters, path)))))
+    _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(planters, path))), origin))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]
 
 

@@ -1,0 +1,14 @@
+# G156: functions that were defined apart shared what they had captured
+
+**How it showed.** With no fault, three trials each defined a remote function around a fresh model. Each went on training the last one's, if it ran in the same worker.
+
+**Found by** a tester of the Python API.
+
+**Cause.** A worker keeps code by its content, since each process that submits a function stores its own copy.
+
+**Fix.** That content now says which definition it is (`_code.py`). One at the top of an imported module is still the same in every process.
+Two equal ones that a worker has defined, and handed to another process to submit, still count as one there, since a replay must give them the same bytes.
+
+**Test.** `tests/bugs/extras/equal_functions_share_their_captures.py`.
+
+**Cost.** A function that is wrapped by `remote` again and again is unpickled each time, as in Ray. Not measured.

@@ -1,0 +1,13 @@
+# R158: a replay made other calls if its child's `working_dir` had changed
+
+**How it showed.** A log grew in that folder, and a node died. The actor that had submitted the child died in its replay, and a task ran its finished children again.
+
+**Found by** a tester of the Python API.
+
+**Cause.** The folder's digest was part of what tells one call from another, and the folder is not recorded.
+
+**Fix.** It no longer is, for `py_modules` either. A call that is in the log keeps the files that it had, and a new one has them as they are now. The folder must still be there.
+
+**Test.** `tests/bugs/extras/childs_working_dir_has_changed.py`.
+
+**Cost.** A replay is not reported if it differs only in which folder it gives a child.
