@@ -11,6 +11,8 @@ from upwell import _native
 
 if TYPE_CHECKING:
     from collections import Counter
+    from collections.abc import Callable
+    from types import FrameType
 
     from upwell._native import ObjectRef, Run, Session
     from upwell._script import Script
@@ -129,6 +131,8 @@ class Process:
         self.leftovers: list[Callable[[], None]] = []
         """Each ends something that the script has made, and that its next `init()` must not find in the way."""
         self.actor: HostedActor | None = None
+        self.begin_turns: Callable[[FrameType], Any] | None = None
+        """If an actor's own code is behind that frame, it takes turns from now on, and this gives the strand."""
         self.gpu_ids: list[int | str] = []
         self.snapshot_hooks: list[SnapshotHook] = []
 

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import collections
 import concurrent.futures
+import contextlib
 import functools
 import itertools
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -14,16 +16,19 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from upwell._cluster import whole_cpus
 from upwell._code import name_of
 from upwell._decorator import remote
+from upwell._native import Recorder
 from upwell._process import process
+from upwell._recording import recall, record, site_of
 
 if TYPE_CHECKING:
-    from upwell._native import ObjectRef
+    from upwell._native import Branch, ObjectRef
 
 T = TypeVar("T")
 
 # More than one, so that a core has its next task while the last one's result travels.
 _TASKS_PER_CPU = 2
 _REMEMBERED_NAMES = 256
+_CALL, _WAS_MADE = site_of("executor's call"), site_of("made or cancelled")
 
 
 class _Call(NamedTuple):
@@ -31,6 +36,8 @@ class _Call(NamedTuple):
     function: Callable[..., Any]
     args: tuple[Any, ...]
     kwargs: dict[str, Any]
+    branch: Branch | None
+    """Its own, so that a replay finds it whichever thread made it, and when."""
 
 
 class Executor(concurrent.futures.Executor):
@@ -39,7 +46,7 @@ class Executor(concurrent.futures.Executor):
     At most `max_workers` calls are tasks at once: by default two for each CPU of the cluster. The others wait in this
     process, where they can be cancelled and are not yet saved. An argument that is a ref is replaced by its value.
 
-    Inside a task or an actor, its calls hold no CPU by default, and a replay may make them again.
+    Inside a task or an actor, its calls hold no CPU by default.
     """
 
     def __init__(self, max_workers: int | None = None, **options: Any) -> None:
@@ -58,19 +65,39 @@ class Executor(concurrent.futures.Executor):
         self._max_workers = max_workers or max(1, whole_cpus() * _TASKS_PER_CPU)
         self._changed = threading.Condition()
         self._waiting: collections.deque[_Call] = collections.deque()
+        self._doomed: list[Future[Any]] = []
+        """In a replay, those that are going to be cancelled before their turn."""
         self._running = 0
         self._is_shut = False
+        self._may_outlive_call = not process.is_script
+
+    def __enter__(self) -> Executor:
+        self._may_outlive_call = False
+        return self
 
     def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
-        call = _Call(Future(), fn, args, kwargs)
+        strand = None
+        if process.actor and process.begin_turns and (process.actor.overlap or self._may_outlive_call):
+            strand = process.begin_turns(sys._getframe(1))  # As for a pool of threads. Their order is then recorded.
+        call = _Call(Future(), fn, args, kwargs, None if strand else self._start_branch())
+        if strand:
+            vars(call.future)["_upwell_hash"] = strand.next_hash()
+        with _within(call.branch):
+            (was_made,) = (call.branch and recall(_WAS_MADE)) or (None,)
+        if call.branch and was_made is None:
+            call.future.add_done_callback(functools.partial(_note_cancellation, call.branch))
         with self._changed:
             if self._is_shut:
                 raise RuntimeError("cannot schedule new futures after shutdown")
-            if self._running >= self._max_workers:
+            if was_made is False:
+                call.future.add_done_callback(Future.set_running_or_notify_cancel)
+                self._doomed.append(call.future)
+                return call.future
+            if self._running >= self._max_workers and not was_made:
                 self._waiting.append(call)
                 return call.future
             self._running += 1
-        self._fill_place(call)
+        self._fill_place(call, is_new=not was_made)
         return call.future
 
     def map(
@@ -95,30 +122,36 @@ class Executor(concurrent.futures.Executor):
         """The connection to the cluster stays."""
         with self._changed:
             self._is_shut = True
-            doomed = list(self._waiting) if cancel_futures else []
-        for call in doomed:
-            call.future.cancel()
+            doomed = [*self._doomed, *(call.future for call in self._waiting)] if cancel_futures else []
+        for future in doomed:
+            future.cancel()
         if wait:
             with self._changed:
                 self._changed.wait_for(lambda: not self._running)
 
-    def _fill_place(self, call: _Call | None) -> None:
+    def _start_branch(self) -> Branch | None:
+        return None if process.actor and process.actor.overlap else Recorder.start_branch(_CALL, False)
+
+    def _fill_place(self, call: _Call | None, *, is_new: bool = True) -> None:
         while call:
-            future, function, args, kwargs = call
+            future, function, args, kwargs, branch = call
             if future.set_running_or_notify_cancel():
                 try:
-                    ref: ObjectRef[Any] = self._task_named(name_of(function)).remote(function, *args, **kwargs)
+                    with _within(branch):
+                        if branch and is_new:
+                            record(_WAS_MADE, True)
+                        ref: ObjectRef[Any] = self._task_named(name_of(function)).remote(function, *args, **kwargs)
                     return self._watch(ref, future)
                 except Exception as error:
                     future.set_exception(error)
-            call = self._next_or_vacate()
+            call, is_new = self._next_or_vacate(), True
 
     def _watch(self, ref: ObjectRef[Any], future: Future[Any]) -> None:
         ref.future().add_done_callback(functools.partial(self._settle, future))
 
     def _next_or_vacate(self) -> _Call | None:
         with self._changed:
-            if self._waiting:
+            if self._waiting and self._running <= self._max_workers:
                 return self._waiting.popleft()
             self._running -= 1
             self._changed.notify_all()
@@ -130,6 +163,21 @@ class Executor(concurrent.futures.Executor):
         else:
             future.set_exception(error)
         self._fill_place(self._next_or_vacate())
+
+
+@contextlib.contextmanager
+def _within(branch: Branch | None) -> Iterator[None]:
+    outer = Recorder.enter(branch or Recorder.branch())
+    try:
+        yield
+    finally:
+        Recorder.enter(outer)
+
+
+def _note_cancellation(branch: Branch, future: Future[Any]) -> None:
+    if future.cancelled():
+        with _within(branch):
+            record(_WAS_MADE, False)
 
 
 def _apply(*call: Any, **kwargs: Any) -> Any:

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
+from upwell._process import process
 from upwell._process import thread as current
 from upwell._worker.imports import when_imported
 from upwell._worker.overlap.origins import count_as_users, users_frames, users_request
@@ -66,6 +67,7 @@ def adopt_threads(cls: type, get_turns: Callable[[], Turns] | None) -> None:
 
         module.ThreadPoolExecutor.submit = submit
 
+    process.begin_turns = starter
     threading.Thread.start = start  # type: ignore[assignment, method-assign]
     when_imported("concurrent.futures.thread", watch_executors)
     os.register_at_fork(after_in_child=leave_turns)

@@ -40,6 +40,9 @@ class _CallersExecutor(Executor):
         super().__init__(max_workers, **options)
         self._futures: dict[ObjectRef[Any], Future[Any]] = {}
 
+    def _start_branch(self) -> None:
+        return None
+
     def _watch(self, ref: ObjectRef[Any], future: Future[Any]) -> None:
         self._futures[ref] = future
 

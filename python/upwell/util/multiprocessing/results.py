@@ -10,7 +10,9 @@ from collections.abc import Callable, Iterator
 from multiprocessing import TimeoutError
 from typing import TYPE_CHECKING, Any
 
+from upwell._native import Recorder
 from upwell._objects import get, wait
+from upwell._recording import site_of
 from upwell.exceptions import RayError
 
 if TYPE_CHECKING:
@@ -20,6 +22,8 @@ if TYPE_CHECKING:
 
     Chunk = ObjectRef[list[Any]]
     Callback = Callable[[Any], object] | None
+
+_IS_OVER = site_of("callbacks are over")
 
 
 class PoolTaskError(Exception):
@@ -78,7 +82,10 @@ class AsyncResult:
     def _await(self, timeout: float | None) -> bool:
         timeout = None if timeout is None else max(timeout, 0)
         if self._callbacks:
-            return self._callbacks.over.wait(timeout)
+            over = self._callbacks.over
+            if timeout is None:
+                return over.wait()
+            return Recorder.decide(_IS_OVER, over.wait(timeout)) and over.wait()
         return not wait(self._chunks, num_returns=len(self._chunks), timeout=timeout)[1]
 
     def _collect(self) -> list[Any]:
