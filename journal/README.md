@@ -150,6 +150,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G71](bugs/G71-lent-group-loses-its-other-bundles.md): a group that had given room back lost its other bundles too.
 - [G143](bugs/G143-busy-actor-suspended.md): an actor whose own thread was at work was suspended as idle.
 - [G155](bugs/G155-joblib-in-a-replay.md): an actor that had used joblib with Upwell's backend died in its replay.
+- [G156](bugs/G156-equal-functions-share.md): functions that were defined apart shared what they had captured.
+- [G157](bugs/G157-get-if-exists-too-late.md): `get_if_exists` returned an actor that was ending.
+- [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good.
@@ -254,6 +257,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R152](bugs/R152-node-labels.md): an actor that had told its node's labels died with that node.
 - [R153](bugs/R153-wait-for-a-group.md): `PlacementGroup.wait` decided by a clock that was not recorded.
 - [R154](bugs/R154-clock-taken-for-a-method.md): SQLAlchemy's `Column(default=datetime.now)` raised in every task and actor.
+- [R158](bugs/R158-childs-working-dir.md): a replay made other calls if its child's `working_dir` had changed.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**

@@ -796,6 +796,9 @@ class Session:
     def lookup(self, key: str) -> tuple[ObjectRef[Any], bytes] | Failure:
         """Submits a lookup, gets its result and holds the actor. Returns the actor and its name's handle."""
 
+    def ping(self, actor: ObjectRef[Any]) -> Failure | None:
+        """What a call would fail with at once, if anything. It waits for no call, nor for the constructor."""
+
     def list_names(self, prefix: str) -> list[str] | Failure: ...
     def group_layout(self, group: ObjectRef[Any]) -> list[str | None] | Failure:
         """The node of each bundle, where it has one."""

@@ -14,6 +14,7 @@ import contextlib
 import functools
 import inspect
 import pickle
+import time
 import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
@@ -40,6 +41,8 @@ else:
 
 _P = ParamSpec("_P")
 _Function = TypeVar("_Function", bound=Callable[..., Any])
+
+_PAUSES_FOR_A_NAME_S = [0.001 * 2**doublings for doublings in range(15)]
 
 _actor_launch_hook: Callable[..., None] | None = None
 
@@ -71,9 +74,15 @@ class ActorClass(Remote, Generic[_Instance]):
             return self._create(args, kwargs)
         if "name" not in options:
             raise ValueError("The actor name must be specified to use `get_if_exists`.")
+        pauses_s = iter(_PAUSES_FOR_A_NAME_S)
         while True:  # Others may create it, or kill it, between our two steps.
             if existing := _look_up(options["name"], options.get("namespace"), will_claim=True):
-                return existing
+                # Its name is freed a little after its last handle has gone, and ours may have come too late.
+                failure = attached().session.ping(strong(existing._upwell_actor))
+                if not (failure and failure.kind == "ActorDied" and (pause_s := next(pauses_s, None))):
+                    return existing
+                time.sleep(pause_s)
+                continue
             with contextlib.suppress(ActorAlreadyExistsError):
                 return self._create(args, kwargs)
 

@@ -47,6 +47,8 @@ pub enum Kind {
     ListNames(String),
     /// Its one result is the [warnings](crate::session::Warning) that this driver's program has had, encoded.
     ListWarnings(CallerId),
+    /// Overtakes queued calls, and runs none. Its one result is empty, or the failure that a call would meet.
+    Ping(ActorId),
 }
 
 /// What a task or an actor asks of the node that runs it.
@@ -184,7 +186,12 @@ impl Spec {
     pub fn demand(&self) -> Option<&Demand> {
         match &self.kind {
             Kind::Task(demand) | Kind::Actor(demand, _) => Some(demand),
-            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => None,
+            Kind::Call(_)
+            | Kind::Kill { .. }
+            | Kind::Lookup(_)
+            | Kind::ListNames(_)
+            | Kind::ListWarnings(_)
+            | Kind::Ping(_) => None,
         }
     }
 }

@@ -192,6 +192,10 @@ impl Session {
         }
     }
 
+    fn ping<'py>(&self, py: Python<'py>, actor: &ObjectRef) -> PyResult<Bound<'py, PyAny>> {
+        self.inquire(py, &client::Recipe::ping(actor.0.clone()), |_| Ok(None::<bool>))
+    }
+
     fn list_names<'py>(&self, py: Python<'py>, prefix: String) -> PyResult<Bound<'py, PyAny>> {
         self.inquire(py, &client::Recipe::list_names(prefix), codec::decode::<Vec<String>>)
     }

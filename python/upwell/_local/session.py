@@ -106,6 +106,9 @@ class LocalSession:
             self._actors[actor].die("it was killed")
         return self.put(dumps(None))
 
+    def ping(self, actor: ObjectRef[Any]) -> Any:
+        return None if actor in self._actors else self._real.ping(actor)
+
     def lookup(self, key: str) -> Any:
         return self._living_names().get(key) or self._real.lookup(key)
 

@@ -37,6 +37,10 @@ impl Recipe {
         Self::new("kill".into(), Kind::Kill { actor: actor.id().task.actor(), restart }, Some(actor), 1, false)
     }
 
+    pub fn ping(actor: Ref) -> Self {
+        Self::new("ping".into(), Kind::Ping(actor.id().task.actor()), Some(actor), 1, false)
+    }
+
     pub(crate) fn lookup(key: String) -> Self {
         Self::new("lookup".into(), Kind::Lookup(key), None, 1, false)
     }
@@ -61,9 +65,12 @@ impl Recipe {
             Kind::Actor(_, options) => {
                 codec::encode(&("actor", options.name.as_ref().map(|name| &name.key), options.detached, &options.group))
             }
-            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => {
-                codec::encode(&("other", &kind))
-            }
+            Kind::Call(_)
+            | Kind::Kill { .. }
+            | Kind::Lookup(_)
+            | Kind::ListNames(_)
+            | Kind::ListWarnings(_)
+            | Kind::Ping(_) => codec::encode(&("other", &kind)),
         };
         let digest = Hash::default().then_bytes(&codec::encode(&(meaning, &label, returns, deterministic))).into();
         let likeness = matches!(kind, Kind::Call(_) | Kind::Actor(..)).then_some(digest);

@@ -68,7 +68,7 @@ impl Actors {
                 self.lookups.extend(self.winners.get(name).map(|winners| (spec.id, winners.clone())));
                 self.killed_before.insert(spec.id, self.killed.len());
             }
-            Kind::Task(_) | Kind::Kill { .. } | Kind::ListNames(_) | Kind::ListWarnings(_) => {}
+            Kind::Task(_) | Kind::Kill { .. } | Kind::ListNames(_) | Kind::ListWarnings(_) | Kind::Ping(_) => {}
         }
     }
 

@@ -623,7 +623,12 @@ impl Oracle {
                 !has_hard_affinity(&spec.kind) && !self.has_doomed_group(&spec.kind) && !self.crashes(spec.id)
             }
             Kind::Call(actor) => !self.actors.is_doomed(*actor) && !self.crashes(spec.id),
-            Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => false,
+            Kind::Actor(..)
+            | Kind::Kill { .. }
+            | Kind::Lookup(_)
+            | Kind::ListNames(_)
+            | Kind::ListWarnings(_)
+            | Kind::Ping(_) => false,
         })
     }
 }

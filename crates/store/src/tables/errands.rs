@@ -59,7 +59,7 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
             }
         }
         (errand, Some(death)) => turn_away(d, actor, errand, &death),
-        (errand @ Errand::Call(_), None) if state.is_dismissed => {
+        (errand @ (Errand::Call(_) | Errand::Kill { manner: Kill::Ping, .. }), None) if state.is_dismissed => {
             let death = state.died("its last handle was dropped");
             turn_away(d, actor, errand, &death)
         }
@@ -78,6 +78,7 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
             let death = state.died("the driver that made it has gone");
             bury(d, actor.task, death, None);
         }
+        (Errand::Kill { task, manner: Kill::Ping }, None) => d.answer(task, Value::done()),
         (Errand::Kill { task, manner: Kill::Restart }, None) => {
             d.effects.push(Effect::Stopped(actor.task));
             crashes::kill(d, actor.task);
@@ -109,6 +110,7 @@ fn end(d: &mut Delivery, actor: ActorId) {
 fn turn_away(d: &mut Delivery, actor: ActorId, errand: Errand, death: &Failure) {
     match errand {
         Errand::Call(call) => d.fail(&call.spec, death),
+        Errand::Kill { task, manner: Kill::Ping } => d.answer(task, death.clone().into()),
         Errand::Kill { task, .. } => d.answer(task, Value::done()),
         // The actor has ended, and the letter that freed its name may have been lost.
         Errand::Probe { asker, .. } => d.send(asker, Letter::ActorLost(actor)),

@@ -378,6 +378,8 @@ pub(super) enum Errand {
 pub(super) enum Kill {
     Restart,
     ForGood,
+    /// It only asks whether the actor lives.
+    Ping,
 }
 
 impl Letter {

@@ -72,6 +72,10 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
                 Errand::Kill { task: id, manner: if restart { Kill::Restart } else { Kill::ForGood } },
             );
         }
+        &Kind::Ping(actor) => {
+            tables.expectations.expect_kill(id, actor);
+            errands::send(d, actor, Errand::Kill { task: id, manner: Kill::Ping });
+        }
         Kind::ListNames(prefix) => ask_registry(d, id, Letter::ListNames { task: id, prefix: prefix.clone() }),
         &Kind::ListWarnings(driver) => {
             tables.expectations.expect(id, Leg { from: tables.shard, to: driver.shard, hops: 0 });
