@@ -24,8 +24,11 @@ A file of over 64 MB was needed in place and unchanged, so an old actor waited f
 
 **Cost.** A copy on three machines or more, made once, or once an hour if the file keeps changing. Large spares keep to 2 GB, and one may stay there after its original has been deleted.
 
+Inputs that come to more have no spares, and one that was removed kept its actor from being restored at all. If Python alone reads it, the actor now goes on without it, as a task does
+(`_worker/snapshots/substitutes.py`). The test is `huge_input_removed.py`.
+
 ## Still open
 
-Inputs that come to more are needed in place. If one is removed while an actor has it open, and the actor's history has outgrown its fallback, the actor waits until the file is put
-back: `huge_input_removed.py`. A copy of such a data set on each machine would fill the disks. A hard link costs nothing, but was given up: it cannot cross file systems, and it would keep any amount of a
+If that actor reads more of the file, or has mapped it, and its history has outgrown its fallback, it waits until the file is put
+back: `huge_input_is_removed_and_read.py`. The bytes are nowhere. A copy of such a data set on each machine would fill the disks. A hard link costs nothing, but was given up: it cannot cross file systems, and it would keep any amount of a
 user's data on the disk after they had deleted it, with nothing to say when the last image that needs it has gone.

@@ -38,6 +38,8 @@ Six of the fifty-two were still wrong. They are now right: a pickle holds what t
  An actor whose exit hook cannot be pickled now has no pickle. One that restores itself by hooks must set its cleanups again, since an old one could close
 a descriptor that is no longer its own.
 
+A pickle also holds what its own code gave to `sys.addaudithook` (`pickled_actor_loses_an_audit_hook.py`).
+
 ## Fewer pickles
 
 An actor with a writable map of over 8 MB, and no pickle, had no checkpoint at all, and died when its replay read its own later writes. It now has an image with each reply, which holds the map
@@ -49,7 +51,7 @@ A database in WAL mode was not tried. A restored connection would trust an index
 
 ## Still open
 
-An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7. One is a hook of `sys.addaudithook`: `pickled_actor_loses_an_audit_hook.py`.
+An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7. One is a scheme that it has added to `urllib.parse`: `pickled_actor_loses_a_librarys_setting.py`.
 No list will be whole. Such an actor is one with a GPU, a writable map or a database in WAL mode, one with a socket or a child
 process once it has worked for some twenty seconds, and one with threads for the call that could not be replayed. [K11](K11-actors-on-real-libraries.md) took open files, other databases and HTTP connections off that list.
 The rest have state outside the process, which no image holds, so the only other choice is to keep all of their calls for ever.

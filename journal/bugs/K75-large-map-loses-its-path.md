@@ -16,7 +16,12 @@ while it was mapped, no node could restore it. If the call had put a new file at
 **Cost.** One more image in a call that removes or moves the file. A map whose file has gone is in every later image, and the actor stands still while that is written. Neither was measured.
 After a restore that memory is the actor's alone, though another process had mapped the file before it went.
 
+## A command, or native code
+
+No savepoint can go ahead of their removals. One now follows at once, while the bytes are still mapped: as a command ends, and at the first instruction after native code has removed or renamed anything, the actor looks
+whether its last image has lost a file. The test is `large_map_is_removed_by_a_command.py`. It costs such an actor a few system calls each time, which was not measured.
+
 ## Still open
 
-The actor waits, or dies in its fallback, if a command or native code removes the file and the actor dies before its next image: `large_map_is_removed_by_a_command.py`. The bytes are then nowhere.
+The actor waits, or dies in its fallback, if it dies between that removal and its savepoint: `large_map_is_removed_as_its_actor_dies.py`. The bytes are then nowhere. Only a copy of the map ahead of every command would have them.
 So it is for a file that is removed while it is mapped, if it has over 1 GB, two maps, or a file object that is still open on it. Those were not tried.

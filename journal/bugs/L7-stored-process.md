@@ -13,9 +13,14 @@ psutil also compares the time at which a process began, so `is_running()` was st
 
 **Cost.** A restore of a process that has imported psutil looks once through its objects. Not measured.
 
+## A PID that C has kept
+
+It named a process that was gone, or a stranger. The stubs for the C library's `kill`, `open`, `openat` and `fopen` now put the present PID in its place, unless a child has that number (`crates/python/src/noise/former_pids.rs`).
+The test is `c_keeps_old_pid.py`. Each such call of a restored process compares a number or a prefix, which was not measured.
+
 ## Still open
 
-C code that has kept the PID is not seen: `c_keeps_old_pid.py`. Only a privileged process can choose its PID, which may be taken on the next machine.
+It is stale in any other call of C's, and as a command's bare number: `command_is_given_old_pid.py`. Only a privileged process can choose its PID, which may be taken on the next machine.
 
 No engine can mend the general case. The kept number is plain memory, and on the next machine it may belong to a process that the actor also has dealings with. A `kill` of that number is then the same system call
-whichever is meant. The C library's `kill` could be made to guess, as `os.kill` does, by [a detour](K54-restore-undoes-anothers-writes.md). That was not tried: no real library has been seen to need it.
+whichever is meant.

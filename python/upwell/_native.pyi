@@ -408,7 +408,11 @@ class Noise:
 
     @staticmethod
     def set_holds_lock(holds: bool) -> None:
-        """While it does, the listener for updates hears of each file that native code closes or locks."""
+        """While it does, the listener for updates hears of each file that native code closes, locks or removes."""
+
+    @staticmethod
+    def note_former_pid(pid: int) -> None:
+        """It then stands for this process where native code signals it, or opens a file of its in `/proc`."""
 
     @staticmethod
     def set_ignored(is_ignored: bool) -> bool:

@@ -1,6 +1,6 @@
-# Bug L7: open.
-"""An actor's library has asked C for its PID, and kept it. Restored from an image, it signals a process that is gone.
-It should reach itself."""
+# Bug L7: fixed.
+"""An actor's library has asked C for its PID, and kept it. Restored from an image, it signalled a process that was
+gone, and looked for that in /proc. It should reach itself."""
 
 import ctypes
 
@@ -14,7 +14,8 @@ class Watcher:
         self.pid = self.library.getpid()
 
     def is_alive(self):
-        return self.library.kill(self.pid, 0) == 0
+        gauge = self.library.open(b"/proc/%d/statm" % self.pid, os.O_RDONLY)
+        return self.library.close(gauge) == self.library.kill(self.pid, 0) == 0
 
 
 def main():

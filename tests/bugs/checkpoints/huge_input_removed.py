@@ -1,6 +1,6 @@
-# Bug K1: open.
+# Bug K1: fixed.
 """An old actor has a file of over 768 MB open, which is then removed, and its node dies. No machine keeps so large a
-file, so it waits for ever. It should come back."""
+file, so it waited for ever, though it read no more of it. It should come back."""
 
 from harness import *
 from _tools import *

@@ -1,5 +1,8 @@
-# Bug K75: open.
-"""An actor has images for a large map. It has a command remove the file, and dies in that call. It should come back."""
+# Bug K75: fixed.
+"""An actor has images for a large map. It has a command or C remove the file, and dies in that call. It was
+ended. It should come back."""
+
+import ctypes
 
 from harness import *
 from _tools import *
@@ -15,8 +18,11 @@ class Buffer:
         self.slots[0] += next(self.numbers)
         return float(self.slots[0])
 
-    def remove(self):
-        subprocess.run(["rm", self.path], check=True)
+    def remove(self, is_native):
+        if is_native:
+            ctypes.CDLL(None).unlink(self.path.encode())
+        else:
+            subprocess.run(["rm", self.path], check=True)
         with ray.unrecorded():
             if not CONTROL and not os.path.exists(f"{self.path}.died"):
                 open(f"{self.path}.died", "w").close()
@@ -25,8 +31,11 @@ class Buffer:
 
 def main():
     start()
-    buffer = Buffer.remote(f"{DIR}/slots")
-    return differs(answer([buffer.work.remote(), buffer.remove.remote(), buffer.work.remote()], 10), [1, None, 3])
+    calls = []
+    for is_native in False, True:
+        buffer = Buffer.remote(f"{DIR}/slots-{is_native}")
+        calls += buffer.work.remote(), buffer.remove.remote(is_native), buffer.work.remote()
+    return differs(answer(calls, 20), [1, None, 3] * 2)
 
 
 run(main)

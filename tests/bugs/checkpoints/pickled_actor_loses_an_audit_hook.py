@@ -1,6 +1,6 @@
-# Bug K4: open.
-"""An actor has asked for pickles. After its node's death the function that it had given to `sys.addaudithook` is gone,
-and nothing is said. It should still be called."""
+# Bug K4: fixed.
+"""An actor has asked for pickles. After its node's death the function that it had given to `sys.addaudithook` was gone,
+and nothing was said. It should still be called."""
 
 from harness import *
 from _tools import *

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 use pyo3::ffi;
 use upwell_client::footprint;
 
-use super::{acts, guard, reads, writes};
+use super::{acts, former_pids, guard, reads, writes};
 use crate::claims::{is_whole_write_lock, undo};
 
 const MAX_CALLERS: usize = 256;
@@ -98,7 +98,12 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
     spare_engines_descriptors(function, arguments);
     match function {
         // The engine logs what it changes, and is ignored meanwhile.
-        Function::ChangeFolder if !is_ignored() => return footprint::note_act(),
+        Function::ChangeFolder if !is_ignored() => {
+            if writes::holds_lock() && is_pythons_thread() {
+                writes::handle_close();
+            }
+            return footprint::note_act();
+        }
         Function::Map
             if arguments[2] as c_int & libc::PROT_WRITE != 0 && arguments[3] as c_int & libc::MAP_SHARED != 0 =>
         {
@@ -106,7 +111,12 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         }
         _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
         Function::Send if !is_ignored() => return acts::handle_send(caller),
-        Function::Kill => return acts::handle_kill(arguments[0] as c_int, arguments[1] as c_int),
+        Function::Kill => {
+            former_pids::translate_pid(&mut arguments[0]);
+            return acts::handle_kill(arguments[0] as c_int, arguments[1] as c_int);
+        }
+        Function::Open | Function::OpenStream => _ = former_pids::translate_path(&mut arguments[0]),
+        Function::OpenAt => _ = former_pids::translate_path(&mut arguments[1]),
         Function::Raise => return acts::handle_own_signal(arguments[0] as c_int),
         _ => {}
     }

@@ -5,6 +5,7 @@ mod addresses;
 mod draws;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod filter;
+mod former_pids;
 pub mod guard;
 mod reads;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
@@ -119,6 +120,11 @@ impl Noise {
     #[staticmethod]
     fn set_holds_lock(holds: bool) {
         writes::set_holds_lock(holds);
+    }
+
+    #[staticmethod]
+    fn note_former_pid(pid: u32) {
+        former_pids::note(pid);
     }
 
     #[staticmethod]

@@ -43,7 +43,8 @@ static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 
 /// This process, if its task has updated a file. A fork has no step to save.
 static UPDATER_PID: AtomicU32 = AtomicU32::new(0);
-/// This process, if its actor keeps a file locked or has lent it. Any close, or any new lock, may change that.
+/// This process, if its actor keeps a file locked, has lent it, or has an image that needs a map's. Any close, removal or
+/// new lock may change that.
 static HOLDER_PID: AtomicU32 = AtomicU32::new(0);
 pub static AFTER_CLOSE: OnceLock<Py<PyAny>> = OnceLock::new();
 /// The main thread has been asked to call that, and has yet to.

@@ -187,6 +187,7 @@ _SETTINGS = [
     _Setting("copyreg", _read_reducers, lambda copyreg, saved: copyreg.dispatch_table.update(saved), calls_back=True),
     _Setting("atexit", cleanups.read_exit_hooks, cleanups.write_exit_hooks, calls_back=True, cleans_up=True),
     _Setting("weakref", cleanups.read_finalizers, cleanups.write_finalizers, calls_back=True, cleans_up=True),
+    _Setting("sys", cleanups.read_audit_hooks, cleanups.write_audit_hooks, calls_back=True),
 ]
 
 

@@ -1,20 +1,33 @@
-"""What the actor's own code has given to `atexit` and `weakref.finalize`. A library sets up its own again."""
+"""What the actor's own code has given to `atexit`, `weakref.finalize` and `sys.addaudithook`.
+
+A library sets up its own again.
+"""
 
 from __future__ import annotations
 
 import atexit
+import contextlib
+import fcntl
 import functools
 import os
+import pickle
+import posix
 import sys
 import weakref
-from types import FrameType
-from typing import Any
+from collections.abc import Iterable
+from types import FrameType, FunctionType
+from typing import Any, NoReturn
 
 from upwell._worker.checkpoints import origins
 from upwell._worker.inputs import sites
 
+_MAX_DEPTH, _MAX_ITEMS = 4, 64
+
 _finalize: Any = weakref.finalize
 _exit_hooks: list[tuple[Any, tuple[Any, ...], dict[str, Any]]] = []
+_audit_hooks: list[Any] = []
+_engines_descriptors: set[int] = set()
+"""Those that were open before the actor began."""
 
 
 class _OwnEntry(_finalize._Info):  # type: ignore[misc]
@@ -23,7 +36,9 @@ class _OwnEntry(_finalize._Info):  # type: ignore[misc]
 
 @functools.cache
 def watch() -> None:
-    """Neither can be asked who gave it what."""
+    """None can be asked who gave it what."""
+    _engines_descriptors.update(filter(_is_open, map(int, posix.listdir("/proc/self/fd"))))
+    real_add = sys.addaudithook
     real_register, real_unregister, real_begin = atexit.register, atexit.unregister, _finalize.__init__
 
     def register(function: Any, /, *args: Any, **keywords: Any) -> Any:
@@ -41,6 +56,12 @@ def watch() -> None:
         if _is_own(sys._getframe().f_back):
             _finalize._registry[self].__class__ = _OwnEntry
 
+    def add(hook: Any) -> None:
+        real_add(hook)
+        if _is_own(sys._getframe().f_back):
+            _audit_hooks.append(hook)
+
+    sites.replace(sys, "addaudithook", add)
     sites.replace(atexit, "register", register)
     sites.replace(atexit, "unregister", unregister)
     sites.replace(_finalize, "__init__", begin)
@@ -60,8 +81,54 @@ def _outlives_process(function: Any) -> bool:
     return (function.func if type(function) is functools.partial else function) is not os.close
 
 
+def _is_open(number: int) -> bool:
+    with contextlib.suppress(OSError, OverflowError):
+        return fcntl.fcntl(number, fcntl.F_GETFD) >= 0
+    return False
+
+
+class _Unsavable:
+    def __reduce__(self) -> NoReturn:
+        raise pickle.PicklingError("one of its cleanups seems to hold a file descriptor: give it os.fdopen() of that")
+
+
+def _has_descriptor(value: Any, depth: int = _MAX_DEPTH) -> bool:
+    """Any number that an open one has may be that."""
+    if type(value) is int:
+        return value > 2 and value not in _engines_descriptors and _is_open(value)
+    parts: Iterable[Any] = ()
+    if type(value) in (tuple, list, set, dict) and len(value) <= _MAX_ITEMS:
+        parts = list(value.values() if type(value) is dict else value)
+    elif type(value) is functools.partial:
+        parts = value.func, *value.args, *value.keywords.values()
+    elif type(value) is FunctionType:
+        parts = [*(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values()]
+        for cell in value.__closure__ or ():
+            with contextlib.suppress(ValueError):  # It is empty.
+                parts.append(cell.cell_contents)
+    return depth > 0 and any(_has_descriptor(it, depth - 1) for it in parts)
+
+
+def _to_save(cleanups: list[Any]) -> list[Any]:
+    """Each ends with its function and that one's arguments."""
+    kept = [it for it in cleanups if _outlives_process(it[-3])]
+    return [_Unsavable()] if any(_has_descriptor(it[-3:]) for it in kept) else kept
+
+
+def read_audit_hooks(_: Any) -> list[Any]:
+    return _audit_hooks[:]
+
+
+def write_audit_hooks(_: Any, saved: list[Any]) -> None:
+    """An actor's `__setstate__` may have added its own again, and none can be removed."""
+    added = {getattr(it, "__code__", type(it)) for it in _audit_hooks}
+    for hook in saved:
+        if getattr(hook, "__code__", type(hook)) not in added:
+            sys.addaudithook(hook)
+
+
 def read_exit_hooks(_: Any) -> list[Any]:
-    return [it for it in _exit_hooks if _outlives_process(it[0])]
+    return _to_save(_exit_hooks)
 
 
 def write_exit_hooks(_: Any, saved: list[Any]) -> None:
@@ -72,7 +139,7 @@ def write_exit_hooks(_: Any, saved: list[Any]) -> None:
 def read_finalizers(_: Any) -> list[Any]:
     """Each is itself pickled as a dead one."""
     own = [it for it, entry in _finalize._registry.copy().items() if type(entry) is _OwnEntry]
-    return [(it, it.atexit, *parts) for it in own if (parts := it.peek()) and _outlives_process(parts[1])]
+    return _to_save([(it, it.atexit, *parts) for it in own if (parts := it.peek())])
 
 
 def write_finalizers(_: Any, saved: list[Any]) -> None:

@@ -19,6 +19,7 @@ import time
 import weakref
 import zlib
 from collections.abc import Callable, Iterator
+from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._native import Recorder
@@ -45,6 +46,8 @@ _MAX_ECHO_BYTES = 64 << 20
 _FEEDER_EXIT_S, _TICK_S = 0.2, 0.001
 
 _helpers: weakref.WeakSet[Any] = weakref.WeakSet()
+after_exit: Callable[[FrameType | None], None] | None = None
+"""Is told where the thread stands, when a command has just ended."""
 is_child = False
 """This process is a step's child, and any server on this machine may be its parent or another of those."""
 
@@ -191,7 +194,11 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
             return result
 
         request.begin()
-        result = request.carry_out(run_and_watch)
+        try:
+            result = request.carry_out(run_and_watch)
+        finally:
+            if after_exit:
+                after_exit(sys._getframe())
         outside.touch(_output_bytes(result))
         return result
 
@@ -306,6 +313,8 @@ class _Child:
         outside.touch(sum(len(stream or "") for stream in answer) if isinstance(answer, tuple) else 0)
         self.has_exited = popen.returncode is not None
         self.note_progress()
+        if after_exit and self.has_exited:
+            after_exit(sys._getframe())
         return answer
 
     def note_progress(self) -> None:

@@ -133,6 +133,11 @@ class OpenFiles:
         with unrecorded(), native_reads.unseen():
             return has_large_map() or not self.maps.keys() <= _writable_maps().keys()
 
+    def has_lost_map(self) -> bool:
+        """Whether a file that the last image needs is no longer at its path."""
+        with unrecorded(), native_reads.unseen():
+            return any(Identity.of(path) != identity for path, identity in self.identities.items())
+
     def before_snapshot(self) -> list[int]:
         actor, (held, others) = process.actor, _sort()
         removed, self.maps = [], {}

@@ -22,7 +22,7 @@ from upwell._native import Capturer, Noise, Performer, Recorder, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import changes, disks, large_files, locations, made, native_reads
+from upwell._worker.inputs import changes, commands, disks, large_files, locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, scratch, signals, substitutes
 from upwell._worker.snapshots.limits import Limits
@@ -93,6 +93,7 @@ class Snapshotter:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
             changes.before_removal = self._take_before_removal
+            commands.after_exit = self._consider_lost_maps
             Noise.ahead_of_outputs(self._take_for_noise)
             Noise.after_updates(self._consider_update)
 
@@ -223,6 +224,24 @@ class Snapshotter:
             finally:
                 files.doomed = None
 
+    def _consider_lost_maps(self, frame: FrameType | None) -> None:
+        """A command or native code may have removed a file that the last image needs. Its bytes are still mapped."""
+        run, actor, files = thread.run, process.actor, self.open_files
+        if not (files.maps and run and actor and actor.has_images_with_replies()) or run.deterministic or run.finished:
+            return
+
+        def take() -> None:
+            if thread.run is run and files.has_lost_map():
+                files.doomed = []
+                try:
+                    self._take_at_once(run)
+                finally:
+                    files.doomed = None
+                Recorder.save()
+
+        if not self._is_capturing and threading.current_thread() is threading.main_thread() and files.has_lost_map():
+            moments.at_next(frame, take)
+
     def _take_for_noise(self) -> None:
         """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""
         run, actor = thread.run, process.actor
@@ -256,6 +275,7 @@ class Snapshotter:
         if run is None:
             return
         if not _is_task_or_script():
+            self._consider_lost_maps(sys._getframe().f_back)
             return self._consider_release(run, sys._getframe().f_back)
         if self._update is None or self._update[0] != run.id:
             is_long = self._step is not None and self._step[0] == run.id
@@ -382,6 +402,7 @@ class Snapshotter:
         if isinstance(outcome, _native.Resumed):
             self._writing = Writing(self._session, self.capturer)
             locations.note_former_pid(pid)
+            Noise.note_former_pid(pid)
             restoring.come_back(self._session, self.capturer, outcome, clocks, (run, cursor) if run else None)
             self._scratch.put_back()
             self._streams = _standard_streams()
@@ -402,6 +423,8 @@ class Snapshotter:
             header = _header(subject, self._scratch.needed if self._is_for_noise else [], wanted)
             work = self._writing, *outcome, header, needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
+        if self.open_files.maps:
+            Noise.set_holds_lock(True)
         self._pace.restart()
         self._made = self.capturer.made
         return isinstance(outcome, _native.Resumed)

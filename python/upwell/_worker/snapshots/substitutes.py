@@ -1,6 +1,6 @@
 """What a restore uses for a large file that has lost its path since the image, often by the job's own doing.
 
-A writable map's file is looked for nearby. A task goes on without an input, since the log has what it read there next.
+A writable map's file is looked for nearby. A job goes on without an input until it reads what the log lacks.
 """
 
 from __future__ import annotations
@@ -14,7 +14,7 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from upwell._process import attached, thread
+from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.inputs import disks, handles, native_reads
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, Identity
@@ -22,6 +22,8 @@ from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, Identity
 _MISSING = "missing input"
 _MAX_SEARCHED_NAMES = 100_000
 _RECHECK_S = 1.0
+_MAX_SPARED_BYTES = 768 << 20
+"""As in `crates/snapshot`. No machine keeps spares of inputs that come to more."""
 
 
 class Wanted(NamedTuple):
@@ -69,7 +71,8 @@ class _Input(NamedTuple):
         with unrecorded(), native_reads.unseen():
             while not (path := next(filter(self._is_at, filter(None, [self.handle.path, self.path])), None)):
                 if thread.run:
-                    warning = f"The task {thread.label} has been recovered, and waits for {self.path} to be put back."
+                    subject = f"actor {process.actor.cls.__name__}" if process.actor else f"task {thread.label}"
+                    warning = f"The {subject} has been recovered, and waits for {self.path} to be put back."
                     attached().session.warn_once(thread.run.driver, f"missing:{self.path}", warning)
                 time.sleep(_RECHECK_S)
         self.handle.path = path
@@ -88,7 +91,9 @@ class LargeInputs:
         self._inputs: list[_Input] = []
 
     def before_snapshot(self) -> list[int]:
-        self._inputs = list(_large_inputs()) if self.are_dispensable else []
+        inputs = list(_large_inputs())
+        has_no_spares = sum(it.likeness[0] for it in inputs) > _MAX_SPARED_BYTES
+        self._inputs = inputs if self.are_dispensable or has_no_spares else []
         self.paths = [it.path for it in self._inputs]
         return []
 

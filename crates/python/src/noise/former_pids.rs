@@ -1,0 +1,52 @@
+//! A library may have kept the PID of a process that this one is an image of. That stands for this one, as it does in Python.
+
+use std::cell::RefCell;
+use std::ffi::CStr;
+use std::io::{Cursor, Write};
+use std::process;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+
+/// The last place is overwritten once they are all taken.
+static FORMER: [AtomicU32; 64] = [const { AtomicU32::new(0) }; 64];
+static COUNT: AtomicUsize = AtomicUsize::new(0);
+/// In a fork it is still the restored process that is meant.
+static PRESENT: AtomicU32 = AtomicU32::new(0);
+
+thread_local! {
+    static PATH: RefCell<[u8; 128]> = const { RefCell::new([0; 128]) };
+}
+
+pub fn note(pid: u32) {
+    PRESENT.store(process::id(), Relaxed);
+    FORMER[COUNT.fetch_add(1, Relaxed).min(FORMER.len() - 1)].store(pid, Relaxed);
+}
+
+/// A child may have been given the same number on this machine.
+fn present(pid: u32) -> Option<u32> {
+    FORMER.iter().take(COUNT.load(Relaxed)).find(|it| it.load(Relaxed) == pid)?;
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    waitid(WaitId::Pid(Pid::from_raw(pid as i32)?), options).is_err().then(|| PRESENT.load(Relaxed))
+}
+
+pub fn translate_pid(argument: &mut usize) {
+    if let Some(pid) = present(*argument as u32) {
+        *argument = pid as usize;
+    }
+}
+
+/// For what is under `/proc`. The new path lasts until this thread's next.
+pub fn translate_path(argument: &mut usize) -> Option<()> {
+    (COUNT.load(Relaxed) > 0 && *argument != 0).then_some(())?;
+    // SAFETY: the function that is about to be called takes it for a C string.
+    let path = unsafe { CStr::from_ptr(*argument as *const _) }.to_str().ok()?;
+    let (pid, rest) = path.strip_prefix("/proc/")?.split_once('/')?;
+    let pid = present(pid.parse().ok()?)?;
+    PATH.with(|buffer| {
+        let mut buffer = buffer.try_borrow_mut().ok()?;
+        write!(Cursor::new(&mut buffer[..]), "/proc/{pid}/{rest}\0").ok()?;
+        *argument = buffer.as_ptr().expose_provenance();
+        Some(())
+    })
+}

@@ -1,0 +1,29 @@
+# Bug K4: open.
+"""An actor has asked for pickles. After its node's death the scheme that it had added to `urllib.parse` is gone, and
+nothing is said. It should still be there."""
+
+import urllib.parse
+
+from harness import *
+from _tools import *
+
+
+@ray.remote(checkpoint="pickle")
+class Server:
+    def __init__(self):
+        urllib.parse.uses_relative.append("s3")
+        urllib.parse.uses_netloc.append("s3")
+
+    def step(self):
+        return urllib.parse.urljoin("s3://runs/", "first") == "s3://runs/first"
+
+
+def main():
+    start()
+    server = Server.remote()
+    get(server.__ray_ready__.remote())
+    lose("Server")
+    return differs(answer(server.step.remote()), True)
+
+
+run(main)
