@@ -128,6 +128,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F98](bugs/F98-temporary-folder-on-debian.md): on Debian's Python a replay raised as it left a `TemporaryDirectory`.
 - [F100](bugs/F100-half-written-data-set.md): a worker that died while it wrote a partitioned data set left that unreadable.
 - [F120](bugs/F120-unbuffered-file-crashed-the-worker.md): on Python 3.12 and later, an unbuffered file crashed its worker.
+- [F121](bugs/F121-thawed-append-after-its-save.md): a thawed machine made the append that it had been waiting to make. **Still open, in whole or in part.**
 - [F122](bugs/F122-native-reads-unnoticed.md): a native read went unnoticed beside an import, by a map or in a library's thread.
 - [F123](bugs/F123-thread-of-a-library-wrote-again.md): what a library's thread had written for an actor's calls was written again. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.

@@ -34,8 +34,6 @@ _SHARE_READ = 16
 _MAX_EXPOSED_BYTES = 32 << 20
 """...or once native code is given its number, if it is no larger than this. That code may want little of it."""
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
-_HOT_GAP_S = 0.5
-"""After a longer one a bare append waits for its save, since its machine may have been frozen and given up."""
 _MARK = struct.Struct("<4Q")
 """An attribute of a file, which says how far a run of appends has come: their branch, the handle's bytes before and
 after the last, and the file's size before that."""
@@ -411,10 +409,10 @@ class Handle:
 
     def _mark(self, data: Any, *, has_news: bool) -> bool:
         """Ahead of an append that waits for no save. The file itself then shows a replay how far its run had come."""
-        if time.monotonic() - self._written_at > _HOT_GAP_S:
-            return False
         if has_news:
             outside.save(is_done=False)
+        if outside.may_have_frozen(self._written_at):
+            return False
         assert self._last
         writer, last = self._last
         mark = _MARK.pack(writer, last.total_bytes, last.total_bytes + len(data), fstat(self.descriptor).st_size)

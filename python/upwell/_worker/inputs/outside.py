@@ -10,6 +10,7 @@ import os
 import pickle
 import sys
 import threading
+import time
 import zlib
 from collections.abc import Callable
 from types import FrameType
@@ -41,6 +42,8 @@ _RUNNERS = (
 _GO_BETWEENS = "_open_object", "_open_raw", "_run_command", "_write_array"
 """Stand-ins that leave it to another to make the request."""
 _SOURCE_READERS = "/inspect.py", "/linecache.py"
+_MAX_GAP_S = 0.5
+"""In a longer one this machine may have been frozen and given up."""
 _TOUCHED = site_of("outside")
 
 _taped: tuple[bytes | None, int] = None, 0
@@ -136,8 +139,12 @@ class Request:
     def begin(self, intent: Any = None) -> None:
         if not self.was_begun:
             self.was_begun, self.intent = True, intent
-            record(self._site, _Begun(intent))
-            save(self._path, is_done=False)
+            for _ in range(2):  # The answer to a save may lie waiting while its machine is frozen.
+                began_at = time.monotonic()
+                record(self._site, _Begun(intent))
+                save(self._path, is_done=False)
+                if not may_have_frozen(began_at):
+                    break
 
     def carry_out(self, act: Callable[[], Any], entry_of: Callable[[Any], Any] = lambda value: value) -> Any:
         """Logs what `act` raises, or `entry_of` what it returns, and saves that if a change was begun."""
@@ -185,6 +192,11 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True) -
         with strand.turns.mutex:
             strand.record_inputs()
     Recorder.save(waits=waits, has_marker=has_marker)
+
+
+def may_have_frozen(since: float) -> bool:
+    """If so, only another save can show that this attempt is still the step's."""
+    return time.monotonic() - since > _MAX_GAP_S
 
 
 def count_saves() -> int:

@@ -1,0 +1,16 @@
+# F121: a thawed machine made the append that it had been waiting to make
+
+**How it showed.** Eight tasks appended lines in a loop, four of them by `os.write`, and their machine froze. They were finished elsewhere. When it thawed, four or five of the files gained a line.
+
+**Found by** its author, while writing a program for a known issue of [F1](F1-changes-made-again.md).
+
+**Cause.** Such a loop spends most of its time waiting for the save ahead of an append. The answer lay waiting while the machine was frozen, and was believed. A bare append did look at the time, but before that wait.
+
+**Fix.** It looks after the wait. And any change whose save has taken over half a second is saved once more, which an attempt that has been given up cannot do (`_worker/inputs/outside.py`).
+
+**Test.** `tests/bugs/files/thawed_task_appends_after_its_save.py`.
+
+**Cost.** A second save for each change on a machine so crowded that one takes over half a second.
+
+**Still open.** A machine may freeze in the microseconds between that look and the system call (`thawed_task_appends_in_the_act.py`), or its clock may stand still with it, as a paused virtual machine's can.
+No look can close that gap, since the call comes after it. Only the file system could refuse the write. Nothing has been tried for that.
