@@ -18,7 +18,11 @@ One that wrote another file after its marker still forgot (`crashing_task_logs_a
 To keep the writes that follow the look would lose rows of a task that resumes from its own file, since writes are matched by their place. The marker is given up if a later change may undo
 what came before it (`test_a_task_that_undoes_its_work_after_leaving_a_marker_does_that_work_again`). If the fatal input came before the look, this costs a retry in vain.
 
-**Still open.** It still forgets its changes if a command, a request or a move follows its marker (`crashing_task_runs_a_command_and_appends_twice.py`), since those may undo anything.
+So did one that ran a command after its marker (`crashing_task_runs_a_command_and_appends_twice.py`). A command may undo anything, so it still ends the marker. But that is taken up again if every file that the task had touched
+is then as it was. That costs a save and two looks at each of up to 256 paths, for each command of a task with a marker. Not measured.
+
+**Still open.** It still forgets its changes if a request, a `Popen` or a move follows its marker (`crashing_task_moves_a_file_and_appends_twice.py`), since those may undo anything. Nothing has been tried for them.
+So it does if a command follows the marker and one of those, or another command, came before it, or if that attempt was itself a replay.
 So does an actor's call that writes after its marker, and a task with `max_retries=1`, which has no retry to spare.
 
 And so does one that has no marker. No engine can do better there: a task that appends a line and crashes is the same program whether that is a row, or the count of its attempts for another to read.

@@ -25,7 +25,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, disks, entropy, handles, locations, outside, room, sites
+from upwell._worker.inputs import branches, disks, entropy, handles, locations, markers, outside, room, sites
 from upwell._worker.inputs.outside import Request, Summary
 from upwell._worker.overlap.origins import users_request
 from upwell._worker.overlap.spawning import here
@@ -193,12 +193,13 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
             room.require(_output_bytes(result))
             return result
 
-        request.begin()
-        try:
-            result = request.carry_out(run_and_watch)
-        finally:
-            if after_exit:
-                after_exit(sys._getframe())
+        with markers.around_command():
+            request.begin()
+            try:
+                result = request.carry_out(run_and_watch)
+            finally:
+                if after_exit:
+                    after_exit(sys._getframe())
         outside.touch(_output_bytes(result))
         return result
 

@@ -4,12 +4,17 @@ So is a folder that it has listed and then changed once, and a file to which it 
 Code often leaves one to tell its next attempt that it has crashed. So a step that keeps ending its own process is shown
 its marker as that is now, before it is made to forget anything else: the times in its calls, or the rows that it wrote.
 
-A task may go on to write other files. Its marker is then *followed*, and all from there on is done again.
+A task may go on to write other files or run commands. Its marker is then *followed*, and all from there on is done
+again.
 """
 
 from __future__ import annotations
 
+import contextlib
 import os
+import stat
+from collections.abc import Iterator
+from os import stat as status_of
 from typing import Any
 
 from upwell._native import Branch, Recorder
@@ -18,6 +23,9 @@ from upwell._recording import recall, record, site_of
 
 _MARKER = site_of("marker")
 _MAX_PATHS = 100_000
+_MAX_COMPARED_PATHS = 256
+_CHANGES_OF_A_COMMAND = 2
+"""It is begun, and done. Any more may be another thread's."""
 
 
 class _Step:
@@ -26,6 +34,7 @@ class _Step:
         """All of its threads have one marker."""
         self.marker: str | None = None
         self.is_followed = False
+        self.changes = 0
         self.outputs = 0
         """At its latest change."""
         self.ahead: str | None = None
@@ -42,6 +51,8 @@ class _Step:
         """The same, if it has a marker."""
         self.tally: str | None = None
         """The file to which its latest change has added one line."""
+        self.are_changes_known = not Recorder.is_replaying()
+        """All that it has changed is in `changed`."""
 
     def catch_up(self) -> None:
         while past := self._on_tape(recall):
@@ -60,10 +71,11 @@ class _Step:
 
         To be shown it costs a retry, and is in vain if the fatal input came before, so there must be one to spare.
         """
+        return bool(path and self.may_follow_marker() and not self.relied_on & {path, _listing_with(path)})
+
+    def may_follow_marker(self) -> bool:
         run = thread.run
-        if not path or not self.marker or not run or process.actor or run.max_retries == 1:
-            return False
-        return not self.relied_on & {path, _listing_with(path)}
+        return bool(self.marker and run and not process.actor and run.max_retries != 1)
 
     def _on_tape(self, use: Any, *entry: Any) -> Any:
         outer = Recorder.enter(self._branch)
@@ -123,7 +135,9 @@ def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool, appen
         return False
     if len(step.asked) + len(step.changed) + len(step.spent) >= _MAX_PATHS:
         step.asked.clear()
+        step.are_changes_known = False
         return False
+    step.are_changes_known &= not is_logged
     path = os.path.normpath(path) if changes else _name_of(path)
     if changes and not appends and path in step.changed:
         step.relied_on.add(path)
@@ -143,6 +157,34 @@ def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool, appen
     return asks and not changes and path == step.tally and path not in step.spent and path != step.marker
 
 
+@contextlib.contextmanager
+def around_command() -> Iterator[None]:
+    """A command may undo anything, so it ends a marker. That is taken up again if all that came before is as it was."""
+    step = _step()
+    paths = step.changed | step.relied_on if step and step.may_follow_marker() and step.are_changes_known else set()
+    if not step or not 0 < len(paths) <= _MAX_COMPARED_PATHS or step.ahead or step.outputs != Recorder.count_outputs():
+        yield
+        return
+    marker, changes, before = step.marker, step.changes, {path: _state_of(path) for path in paths}
+    try:
+        yield
+    finally:
+        is_alone = step.changes - changes <= _CHANGES_OF_A_COMMAND and step.outputs == Recorder.count_outputs()
+        if is_alone and all(_state_of(path) == state for path, state in before.items()):
+            step.are_changes_known = True
+            step.set_marker(marker, is_followed=True)
+            Recorder.save(has_marker=True)
+
+
+def _state_of(path: str) -> object:
+    """A folder may gain other files, unless it was listed."""
+    with contextlib.suppress(OSError, ValueError):
+        status = status_of(path)
+        is_holder = stat.S_ISDIR(status.st_mode) and (path == os.sep or not path.endswith(os.sep))
+        return status.st_ino if is_holder else (status.st_ino, status.st_size, status.st_ctime_ns)
+    return None
+
+
 def note_line(path: str) -> None:
     """It has just been appended."""
     if step := _step():
@@ -154,6 +196,8 @@ def note_change(path: str | None, *, is_done: bool) -> bool:
     if not (step := _step()):
         return False
     path = path and os.path.normpath(path)
+    step.are_changes_known &= bool(path)
+    step.changes += 1
     own = (step.asked & {path} or step.asked & {_listing_with(path)}) if path else set()
     step.spent |= step.asked - own
     step.asked, step.tally = own, step.tally if step.tally == path else None
