@@ -181,6 +181,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K76](bugs/K76-task-removes-its-shard.md): a task waited for ever for a shard that it had removed.
 - [K77](bugs/K77-restored-cleanup-closes-a-file.md): a cleanup that came back with a pickle closed another file.
 - [K90](bugs/K90-restored-task-miscounts-its-reads.md): a task that was restored from a savepoint aborted.
+- [K132](bugs/K132-pickled-handle-forgot-its-calls.md): a pickled handle forgot its unfinished calls.
 - [K140](bugs/K140-own-shared-memory.md): an actor that had made a segment of shared memory died in its recovery. **Still open, in whole or in part.**
 - [K141](bugs/K141-drain-left-calls-to-replay.md): a drain left an idle actor's calls to be replayed, so a rolling update killed it.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.

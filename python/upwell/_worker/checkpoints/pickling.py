@@ -19,6 +19,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from upwell._canonical.forms import Reduced
+from upwell._method import PendingCalls
 from upwell._native import ObjectRef, Spotter, past_scalars
 from upwell._serialization import Pickler, custom_reducers
 from upwell._worker import randomness
@@ -37,6 +38,7 @@ from upwell._worker.checkpoints import (
 )
 from upwell._worker.checkpoints.instances import Way
 from upwell._worker.checkpoints.tensors import Tensors, reduce_event, reduce_stream
+from upwell.actor import ActorHandle
 
 Reducer = Callable[[Any], Any]
 
@@ -46,6 +48,7 @@ _PLAIN_METACLASSES = type, abc.ABCMeta, enum.EnumMeta
 first_reducers: list[Reducer] = []
 """Each is asked about every object but those of the built-in types, and gives a reduction or `NotImplemented`."""
 
+_REBUILT_IN_A_HANDLE = "_upwell_actor", "_upwell_interface", "_upwell_deterministic"
 _REDUCERS: dict[type, Reducer] = {
     **locks.REDUCERS,
     **standard.REDUCERS,
@@ -255,6 +258,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return "_reduce_definition", False
     if kind in (ObjectRef, CodeType):
         return "_reduce_as_value", False
+    if kind is ActorHandle or kind is PendingCalls:
+        return _reduce_with_pending_calls, False
     if kind in _REDUCERS:
         return "_reduce_outside" if kind in (io.FileIO, mmap.mmap) else _REDUCERS[kind], False
     if issubclass(kind, ModuleType):
@@ -309,3 +314,11 @@ def _copies_on_write(pandas: Any) -> bool:
 def _class(module: str, name: str) -> Any:
     """Or, if it has not been imported, what nothing is a subclass of."""
     return getattr(sys.modules.get(module), name, ())
+
+
+def _reduce_with_pending_calls(obj: ActorHandle[Any] | PendingCalls) -> Any:
+    """A handle that is sent elsewhere begins a count of its own, and a restored one must not."""
+    if isinstance(obj, PendingCalls):
+        return *obj.__reduce__(), {"_refs": obj._refs[:]}
+    state = {name: it for name, it in vars(obj).items() if name not in obj._upwell_interface.methods}
+    return *obj.__reduce__(), {name: it for name, it in state.items() if name not in _REBUILT_IN_A_HANDLE}
