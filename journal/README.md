@@ -155,6 +155,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G156](bugs/G156-equal-functions-share.md): functions that were defined apart shared what they had captured.
 - [G157](bugs/G157-get-if-exists-too-late.md): `get_if_exists` returned an actor that was ending.
 - [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again.
+- [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good.

@@ -107,6 +107,8 @@ class _Library(SourceFileLoader):
             vars(module).update(run=resuming.adapted_run(module.run))
         elif self.name == "ray.train.v2.api.data_parallel_trainer":
             resuming.adapt_trainer(module.DataParallelTrainer)
+        elif self.name == "ray.util.dask.scheduler":
+            vars(module).update(ray_dask_get=resuming.unrepeatable(module.ray_dask_get))
 
 
 def _refuse_data(*_args: Any, **_keywords: Any) -> NoReturn:

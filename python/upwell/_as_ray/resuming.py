@@ -14,6 +14,7 @@ import re
 import sys
 from typing import Any
 
+from upwell._native import Noise, Recorder
 from upwell._process import process
 
 _PASSING = re.compile(r"0x[0-9a-f]+|\d{4}-\d\d-\d\d_\d\d-\d\d-\d\d")
@@ -21,6 +22,20 @@ _PASSING = re.compile(r"0x[0-9a-f]+|\d{4}-\d\d-\d\d_\d\d-\d\d-\d\d")
 _STATE_PREFIX = "experiment_state-"
 
 _begun: collections.Counter[str] = collections.Counter()
+
+
+def unrepeatable(real: Any) -> Any:
+    """For a library's loop that no replay would follow. An actor that has run it is checkpointed with its reply."""
+
+    @functools.wraps(real)
+    def run(*args: Any, **keywords: Any) -> Any:
+        try:
+            return real(*args, **keywords)
+        finally:
+            if process.actor and not process.script and Recorder.is_recording():
+                Noise.note()
+
+    return run
 
 
 def adapt_tuner(tuner_class: Any) -> None:
@@ -39,7 +54,7 @@ def adapt_tuner(tuner_class: Any) -> None:
     def fit(tuner: Any) -> Any:
         return process.script.outside_history(lambda: resume(tuner)) if process.script else fit_for_real(tuner)
 
-    tuner_class.fit = fit
+    tuner_class.fit = unrepeatable(fit)
 
 
 def adapted_run(run_for_real: Any) -> Any:
@@ -56,7 +71,7 @@ def adapted_run(run_for_real: Any) -> Any:
     @functools.wraps(run_for_real)
     def run(run_or_experiment: Any, **options: Any) -> Any:
         if not process.script or sys._getframe(1).f_globals.get("__name__") == "ray.tune.impl.tuner_internal":
-            return run_for_real(run_or_experiment, **options)
+            return unrepeatable(run_for_real)(run_or_experiment, **options)
         return process.script.outside_history(lambda: resume(run_or_experiment, options))
 
     return run
@@ -71,7 +86,7 @@ def adapt_trainer(trainer_class: Any) -> None:
         work = functools.partial(fit_for_real, trainer)
         return process.script.outside_history(work, logs_result=True) if process.script else work()
 
-    trainer_class.fit = fit
+    trainer_class.fit = unrepeatable(fit)
 
 
 def _find_or_list(name: str, trainable: Any, space: Any, storage_path: Any, filesystem: Any) -> str | None:
