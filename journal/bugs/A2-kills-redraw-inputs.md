@@ -19,6 +19,7 @@ Nothing tells anybody who sent a SIGKILL. To show the marker after kills too wou
 
 A handler of SIGTERM that looked for the worker among the sender's ancestors was tried. It got a task past three such commands, and not past `kill -9`. It was left out, since every worker and
 each of its forks would have had it: a library that handles SIGTERM, and then calls the handler that it found, would end a process that now goes on. That harm was reasoned, and not run.
+The trap of [O17](O17-script-ends-by-signal.md) has since avoided it for scripts. To give that to every worker has not been tried.
 
 **Tests.** `tests/bugs/retries/kills_in_one_wait_repeat_calls.py`, `kills_in_one_wait_corrupt_actor.py` and `fresh_inputs_disagree_with_calls.py`,
 `marker_before_a_silent_exit.py`, `native_code_kills_its_own_process.py`, and `tests/test_crashes.py`.

@@ -52,4 +52,18 @@ The test is `nested_tasks_that_need_no_cpu_start_a_few_at_a_time`.
 in a chain exhaust a machine (`tests/bugs/calls/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. So its state
 must be kept. Having each task of a chain of 60 take a savepoint before it waited was tried: that took 0.11 s and 19 MB of disk a task, on three nodes, to stand in for 9 MB of its own memory
 (*measured* once, at a load of 50). Its worker also stayed, and that was not mended, since the disks would fill sooner than memory does. Those 9 MB are the pages that differ from the template.
-How small an image of only those would be once compressed has not been tried. Which tasks may be dormant is the subject of [W2](W2-dormant-task-repeats-effects.md).
+Which tasks may be dormant is the subject of [W2](W2-dormant-task-repeats-effects.md).
+
+**Putting a task aside as an image was then tried, and worked, but is not built in.** The node's and the worker's reasons to refuse dormancy were taken out. Each task of a chain of 100, with `max_retries=0`, wrote by native code and took
+a savepoint before it waited. On three nodes with `UPWELL_BLOCKED_TASKS=4`, each was ended and came back from its image, and no write was made twice. These are *measured* once, at a load of 40:
+
+| Each image has | Most processes | Disk for a task, on all three | Time |
+|---|---|---|---|
+| All its pages | 52 | 21 MB | 50 s |
+| Only the pages that the first task's lacks | 49 | 5.4 MB | 34 s |
+
+There the tasks took their own savepoints, and passed the first image on by hand. What a fix would still need has not been written:
+
+- The image must be taken only once room is short, when the task is already inside `get`. No savepoint can be taken there.
+- An image that cannot be restored falls back on a replay, which such a task must not have.
+- A script's private node keeps no savepoints, so the program above would still fail. Nor has a task any that has threads or sockets.
