@@ -255,7 +255,24 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
         with io.FileIO(mapping.path) as file:
             return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))
     memory.flush()
+    is_whole = not mapping.offset and len(memory) == os.stat(mapping.path).st_size
+    if is_whole and len(memory) <= maps.MAX_SEARCHED_BYTES and (disk := disks.disk_of(mapping.path)):
+        return _local_map, (mapping, memory.tell(), disk, memory[:], _fingerprint(memory))
     return _map, (mapping, len(memory), memory.tell(), _fingerprint(memory))
+
+
+def _local_map(mapping: Mapping, position: int, disk: disks.Disk, data: bytes, fingerprint: bytes | None) -> mmap.mmap:
+    """Another machine lacks its file, or has one from before."""
+    assert mapping.path is not None
+    if disks.is_lost(mapping.path, disk):
+        os.makedirs(os.path.dirname(mapping.path), exist_ok=True)
+        with open(os.open(mapping.path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600), "wb") as file:
+            if os.fstat(file.fileno()).st_uid != os.geteuid():
+                raise pickle.UnpicklingError(f"{mapping.path} was its memory map, and here belongs to another user")
+            file.write(data)
+            file.truncate()
+        maps.put_back.add(mapping.path)
+    return _map(mapping, len(data), position, fingerprint)
 
 
 def _read_map(mapping: Mapping, size_bytes: int, position: int, read: contents.Contents) -> mmap.mmap:

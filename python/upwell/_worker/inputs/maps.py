@@ -39,6 +39,8 @@ _MAX_SLEEPS = 100
 
 paths: set[str] = set()
 """Of the files that may be mapped."""
+put_back: set[str] = set()
+"""Those that hold just what the checkpoint had. A replay must write there all over again, so they have no view."""
 
 _views: list[_View] = []
 _private: list[_Region] = []
@@ -217,7 +219,7 @@ def _complete() -> None:
 def _keep_private() -> None:
     global _is_incomplete
     if (large := _mapped(are_large=True)) and recall(_COMPLETED):
-        for region in (it for it in large.values() if it.path not in fresh_maps.put_back):
+        for region in (it for it in large.values() if it.path not in fresh_maps.put_back | put_back):
             with unrecorded(), io.FileIO(region.path, "r+") as file:
                 _map(region.address, region.size_bytes, file, region.offset, mmap.MAP_PRIVATE)
             _private.append(region)
@@ -276,7 +278,7 @@ def _load(key: tuple[str, int], entry: tuple[bool, bytes | outside.Summary]) -> 
 
 def _show_saved(mapped: dict[tuple[str, int], _Region]) -> None:
     """A view is costly to make, so one that is still in place is kept."""
-    shown = {key: region for key, region in mapped.items() if key in _saved}
+    shown = {key: region for key, region in mapped.items() if key in _saved and region.path not in put_back}
     in_place = {region.address for region in _regions() if region.path.startswith("/memfd:view")}
     for view in list(_views):
         key = view.region.path, view.region.offset
