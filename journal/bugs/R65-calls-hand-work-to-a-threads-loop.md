@@ -13,7 +13,19 @@ The first half alone made it worse for coroutines that take a lock: 19 actors of
 
 **Cost.** Not measured.
 
+## Its rounds are recorded
+
+If its coroutines waited in several ways, as for a lock and for a `put`, a replay in another order came to one where it had come to the other. A trial that let that difference pass hung in six runs of six.
+
+Such a loop now runs in turns, and each round is recorded with the callbacks and timers that it took in (`_worker/overlap/rounds.py`). A replay fires the timers early.
+That lasts until a coroutine waits inside a library, or the loop has an executor, a socket or a callback from a library's thread. From there on it runs as described above.
+A replay that comes to other rounds, as when its code polls something that is not recorded, takes that thread out of the turns. To give up the whole script instead ended five threaded actors of six.
+
+**Test.** `tests/bugs/reruns/threads_loop_mixes_locks_and_puts.py`. Of 48 actors whose replies showed the order of their coroutines, all came back twice.
+
+**Cost.** A turn for each round, for at most 100,000 rounds. Not measured.
+
 ## Still open
 
-If its coroutines wait in several ways, as for a lock and for a `put`, a replay in another order comes to one where it had come to the other, and the actor is ended: `tests/bugs/reruns/threads_loop_mixes_locks_and_puts.py`.
-A trial that let that difference pass hung in six runs of six. Left to try: record that loop's order, as a call's own is. A replay would then have to fire its timers early, or take as long as the actor had lived.
+Once its rounds are no longer recorded, a reply that shows their order, or coroutines that mix locks and `put`, can still end the actor: `tests/bugs/reruns/threads_loop_with_an_executor_mixes_locks_and_puts.py`.
+A library takes other rounds in a replay, where its answers are at hand. While even its first round was held to the record, 7 of 12 actors that used httpx died, and none had before. To record an executor's work there has not been tried.

@@ -1,6 +1,6 @@
-# Bug R65: open, now and then.
-"""As `calls_hand_work_to_a_threads_loop.py`, but its coroutines also put a value. A replay comes to a `put` where it
-had come to a lock, and the actor is dead for good. It should go on."""
+# Bug R65: fixed.
+"""As `calls_hand_work_to_a_threads_loop.py`, but its coroutines also put a value. A replay came to a `put` where it
+had come to a lock, and the actor was dead for good. It should go on."""
 
 import asyncio
 import random

@@ -1,5 +1,6 @@
-"""An event loop that an actor's thread runs for itself goes on without turns, but takes one as each sleep ends.
+"""An event loop that an actor's thread runs for itself has its `rounds` recorded while they can be.
 
+After that it goes on without turns, but takes one as each sleep ends.
 So a replay sees its timers fire between the same calls. That is only until it is given work from outside, by a client
 or another thread, since how often it sleeps is then a matter of timing.
 """
@@ -12,6 +13,7 @@ from typing import Any
 
 from upwell._worker.imports import when_imported
 from upwell._worker.overlap.origins import Origin, origins
+from upwell._worker.overlap.rounds import Rounds
 from upwell._worker.overlap.spawning import here
 
 _WAYS_IN = "_start_serving", "run_in_executor", "call_soon_threadsafe"
@@ -26,6 +28,11 @@ def intercept() -> None:
     when_imported("asyncio", _adapt)
 
 
+def _rounds_of(loop: Any) -> Rounds | None:
+    rounds = getattr(loop, "_upwell_rounds", None)
+    return None if not rounds or rounds.is_loose else rounds
+
+
 def _adapt(asyncio: Any) -> None:
     sleep_for_real = asyncio.sleep
 
@@ -34,7 +41,7 @@ def _adapt(asyncio: Any) -> None:
         """Any other loop is given the real coroutine, which a checkpoint knows."""
         strand, loop = here.strand, asyncio._get_running_loop()
         is_own = loop and strand and strand.thread and not strand.is_pooled and not hasattr(loop, "_upwell_is_open")
-        if is_own and origins[sys._getframe(1).f_code.co_filename] is Origin.USER:
+        if is_own and not _rounds_of(loop) and origins[sys._getframe(1).f_code.co_filename] is Origin.USER:
             return sleep_and_take_turn(strand, *args, **keywords)
         return sleep_for_real(*args, **keywords)
 
@@ -60,6 +67,12 @@ def _opening(real: Any) -> Any:
 
     def call(loop: Any, *args: Any, **keywords: Any) -> Any:
         loop._upwell_is_open = True
+        if real.__name__ != "call_soon_threadsafe":
+            loop._upwell_has_input = True
+            if rounds := _rounds_of(loop):
+                rounds.must_be_loose = True
+        elif (rounds := _rounds_of(loop)) and (handle := rounds.post(sys._getframe(1), *args, **keywords)):
+            return handle
         return real(loop, *args, **keywords)
 
     class Method:
@@ -76,11 +89,17 @@ class _Round:
         self._real = real
 
     def __get__(self, loop: Any, cls: Any = None) -> Any:
-        is_own = loop is not None and here.strand and not hasattr(loop, "strand")
+        is_own = loop is not None and (here.strand or _rounds_of(loop)) and not hasattr(loop, "strand")
         return functools.partial(self._run, loop) if is_own else self._real.__get__(loop, cls)
 
     def _run(self, loop: Any) -> None:
-        if (strand := here.strand) and hasattr(loop, "_upwell_is_open"):
+        strand = here.strand
+        is_threads = strand and strand.thread and not strand.is_pooled and strand.turns.is_recorded
+        if strand and is_threads and not hasattr(loop, "_upwell_rounds") and not hasattr(loop, "_upwell_has_input"):
+            loop._upwell_rounds = Rounds(loop, strand)
+        if (rounds := _rounds_of(loop)) and rounds.run():
+            return
+        if strand and hasattr(loop, "_upwell_is_open"):
             strand.turns.loose.add(strand)
             if strand.thread and not strand.is_pooled:
                 strand.turns.set_free(strand)

@@ -13,6 +13,7 @@ from concurrent.futures import Future, InvalidStateError
 from typing import TYPE_CHECKING, Any
 
 from upwell import _futures
+from upwell._errors import is_error
 from upwell._native import Performer, Session
 from upwell._recording import unrecorded
 from upwell._worker.overlap.spawning import here
@@ -92,13 +93,26 @@ def _get_one(strand: Strand, get_one: Callable[..., Any], session: Session, ref:
 
 def _get(strand: Strand, get: Callable[..., Any], session: Session, refs: list[Any], timeout_s: float | None) -> Any:
     strand.reach()
-    if timeout_s is None or not strand.is_background:
+    if not strand.is_background:
         return strand.step_out(lambda: get(session, refs, timeout_s))
-    return strand.step_out(
-        lambda: get(session, refs, timeout_s),
-        again=lambda was_late: None if was_late else get(session, refs, None),
-        note=lambda payloads: payloads is None,
-    )
+
+    def ask() -> tuple[Any, Any]:
+        """The answer, and either whether it was late or the place of the ref whose error it is."""
+        if (payloads := get(session, refs, timeout_s)) is None or not any(map(is_error, payloads)):
+            return payloads, payloads is None
+        if len(payloads) == len(refs):
+            return payloads, [next(place for place, it in enumerate(payloads) if is_error(it))]
+        distinct = list(dict.fromkeys(refs))
+        for ref in session.wait(distinct, len(distinct), 0)[0]:
+            if is_error(payload := session.get_one(ref)):
+                return [payload], [refs.index(ref)]
+        return payloads, False
+
+    def again(ending: Any) -> tuple[Any, Any]:
+        asked = [refs[ending[0]]] if type(ending) is list else refs
+        return None if ending is True else get(session, asked, None), ending
+
+    return strand.step_out(ask, again, note=lambda answer: answer[1])[0]
 
 
 def _wait(strand: Strand, wait: Callable[..., Any], session: Session, refs: list[Any], *limits: Any) -> Any:

@@ -54,6 +54,8 @@ class Strand:
     """Its preemption is recorded, but it keeps its turn until its trap springs."""
     is_long = False
     """It has had to yield, and from now on does so as often as any thread."""
+    is_in_round = False
+    """Of a loop that its thread runs, and whose rounds are recorded."""
     debt: Callable[[], None] | None = None
     """What a replay must wait for at its next synchronisation point."""
     blocked_at = 0.0
@@ -168,6 +170,10 @@ class Strand:
         point = (count, depth + 1) if request is self.request and request is not True else (count + 1, 0)
         self._come_to(point, request, may_yield=may_yield)
 
+    def reach_within(self, *, may_yield: bool = False) -> None:
+        """For a point of which a replay may have more or fewer. It shifts none of the user's own."""
+        self._come_to((self.point[0], self.point[1] + 1), True, may_yield=may_yield)
+
     def reach_unrecorded(self, *, is_end: bool) -> None:
         """For a sleep inside the user's `unrecorded`, or the end of that. A replay may have more of each or fewer, so
         neither shifts the points that follow."""
@@ -194,7 +200,7 @@ class Strand:
             self.pay_debt()
         if self.part.turns or self.turns.holder is not self or self.must_yield:
             self._catch_up(point)
-        elif self.turns.is_wanted and may_yield and not point[1] and not self.is_finished:
+        elif self.turns.is_wanted and may_yield and (request is True or not point[1]) and not self.is_finished:
             # Not in the middle of a request, since it may hold the locks of that.
             self.turns.script.record(PREEMPTION, self.name, self.point)
             self.turns.release(self)

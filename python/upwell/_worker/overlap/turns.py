@@ -247,6 +247,18 @@ class Turns:
             if (strand := here.strand) and strand.loop and (strand.part.turns or strand.part.readings):
                 self._abandon_script()
 
+    def leave_out(self, strand: Strand) -> None:
+        """The calling thread's, which takes no more turns. The others keep theirs."""
+        with self.mutex:
+            self.script.turns = collections.deque(it for it in self.script.turns if it.strand != strand.name)
+            strand.part.turns.clear()
+            strand.part.readings.clear()
+            strand.trap.clear()
+            self.loose.add(strand)
+            here.strand, strand.is_outside = None, True
+            self.release(strand)
+            self._wake_next()
+
     def _abandon_script(self) -> None:
         with self.mutex:
             self.script.abandon([each.part for each in self.strands.values()])
@@ -302,7 +314,8 @@ class Turns:
             return self._preempt(holder)
         top = sys._current_frames()[holder.ident]
         frames = users_frames(top)
-        is_busy = origins[top.f_code.co_filename] is Origin.WAITING if frames else holder.thread is None
+        is_between_steps = holder.thread is None or holder.is_in_round
+        is_busy = origins[top.f_code.co_filename] is Origin.WAITING if frames else is_between_steps
         if is_busy and held_s < _BUSY_SLICE_S:
             return
         was_at = top, top.f_lasti
