@@ -89,6 +89,8 @@ pub struct Work {
     background: Option<Step>,
     /// The actor's thread hands its calls to others, and comes back for more at once.
     pub(crate) is_concurrent: bool,
+    /// The actor has been sent the turns of an earlier run.
+    has_past_turns: bool,
     /// The actor is never replayed, so its lease holds all that it makes and reads.
     keeps_no_history: bool,
     cancelled: BTreeSet<TaskId>,
@@ -166,7 +168,10 @@ impl Work {
 
     /// Returns whether this was a call in the queue, and has been taken out.
     pub(crate) fn dequeue_call(&mut self, step: TaskId) -> bool {
-        self.place_of(step).filter(|_| self.actor_step.is_some()).and_then(|place| self.orders.remove(place)).is_some()
+        // The first call behind those that had finished may have taken turns too.
+        let is_replaying = |running| self.has_past_turns && self.steps.get(&running).is_none_or(|it| it.finished);
+        let may_go = self.actor_step.is_some_and(|running| !is_replaying(running));
+        self.place_of(step).filter(|_| may_go).and_then(|place| self.orders.remove(place)).is_some()
     }
 
     /// Does nothing to a step that is over. Returns whether one that has begun is to be interrupted, as a task is each time.
@@ -176,14 +181,15 @@ impl Work {
         has_begun && (is_new || self.steps[&step].is_task)
     }
 
-    /// Whether a run that has just been taken is not to begin. A concurrent actor may have to replay part of one.
+    /// Whether a run that has just been taken is not to begin. An actor with turns may have to replay part of one.
     pub(crate) fn is_unwanted(&self, run: &Run) -> bool {
-        run.spec.is_void() || (!self.is_concurrent && self.is_cancelled(run.spec.id))
+        run.spec.is_void() || (!self.is_concurrent && !self.has_past_turns && self.is_cancelled(run.spec.id))
     }
 
     pub(crate) fn take(&mut self, now: Time) -> Option<Order> {
         let order = self.orders.pop_front()?;
         self.is_next_bundled = false;
+        self.has_past_turns |= matches!(order, Order::Turns { .. });
         if !order.is_task() {
             self.keeps_no_history |= matches!(&order, Order::Run(run, _) if run.spec.keeps_no_history());
             if let Some(actor) = order.spec().filter(|spec| spec.demand().is_some()) {

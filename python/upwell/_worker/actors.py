@@ -122,6 +122,12 @@ class HostedActor:
             kind = loops.Loops if concurrency.is_async else threads.Threads
             self.overlap = kind(self._loaded.attachment.session, self._stage, concurrency, self.get_background().turns)
 
+    def has_begun_before(self, step: bytes) -> bool:
+        """Then its threads may have acted on that call, so it is replayed even if it has been cancelled."""
+        if self.background:
+            return step in self.background.turns.script.parts
+        return any(step in piece for order in self._past for piece in order.pieces)
+
     def get_background(self) -> Background:
         if self.background is None:
             from upwell._worker.overlap.background import Background

@@ -102,6 +102,8 @@ class Worker:
                         gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
                     if actor.overlap is not None:
                         actor.overlap.start(order, actor.method)
+                    elif self._performer.is_cancelled(order.id) and not actor.has_begun_before(order.id):
+                        self._performer.withdraw()
                     else:
                         if actor.background is not None:
                             actor.background.begin_call(order)

@@ -26,6 +26,8 @@ pub struct Annex {
     /// This task's own result may have been read so, as the argument of another.
     pub(super) is_unsure_link: bool,
     pub(super) background: Option<Box<Background>>,
+    /// The latest call that used up its retries while the actor had other threads, which may have seen what it did.
+    pub(super) left_out: Option<u64>,
 }
 
 /// What all the attempts at a step have yielded between them.
@@ -55,5 +57,6 @@ impl Annex {
         renumber(&mut self.yielded, open);
         renumber(&mut self.cancelled, open);
         renumber(&mut self.deaths, open);
+        self.left_out = None;
     }
 }

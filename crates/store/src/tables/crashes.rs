@@ -162,6 +162,11 @@ impl Job {
         deaths.map_or(0, |deaths| deaths.after(outputs).charged) >= max_retries(self, index)
     }
 
+    /// Whether a replay must do without a call that had begun, and on which the actor's other threads may have built.
+    pub fn lacks_a_call(&self) -> bool {
+        self.annex.as_ref().and_then(|annex| annex.left_out).is_some_and(|index| self.step(index).is_some())
+    }
+
     /// Whether the step's next attempt is to be shown its marker.
     pub fn sees_marker(&self, index: u64) -> bool {
         let deaths = self.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
@@ -245,6 +250,10 @@ pub(super) fn charge(d: &mut Delivery, id: StepId, failure: impl FnOnce(String, 
         (Some(_), 0) => bury(d, id.job, failure.to_string()),
         (Some(_), _) => {
             job.crashes = 0;
+            if !job.has_one_thread() {
+                let annex = job.annex.get_or_insert_default();
+                annex.left_out = annex.left_out.max(Some(id.index));
+            }
             cancel::skip(d, id, failure)
         }
     }

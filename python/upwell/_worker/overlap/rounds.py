@@ -177,8 +177,8 @@ class Rounds:
         """Returns whether it could."""
         strand, clock = self._strand, WakingClock()
         reading = strand.part.readings[0]
-        names, numbers = reading.detail if reading.point == strand.point else ((), [None])
-        timers = [self._timers.get(number) for number in numbers]
+        names, numbers = reading.detail if reading.point == strand.point else ((), [-1])
+        timers: list[Any] = [self._timers.get(number) for number in numbers]
         may_come = all(timer and timer._scheduled and not timer._cancelled for timer in timers)
         for name in names:
             while may_come and name not in self._mail:

@@ -289,7 +289,8 @@ pub(crate) fn judge_background(cx: &mut Context, ledger: &mut Ledger, host: &Hos
 fn policy(job: &Job, step: &Step, is_unseen: bool) -> OnDivergence {
     let demand = job.demand();
     // Nobody has seen the state that an open call leaves. And the last bits of a GPU's arithmetic are expected to differ.
-    let is_excused = is_unseen || demand.resources.gpus() > 0;
+    // So is a replay that lacks a call, whose caller has been told that the actor goes on without it.
+    let is_excused = is_unseen || demand.resources.gpus() > 0 || job.lacks_a_call();
     match demand.on_divergence {
         _ if step.spec.deterministic => OnDivergence::Fail,
         Some(chosen) => chosen,

@@ -105,8 +105,10 @@ impl Interruptions {
                 }
             }
             let function = || ledger.tables().step(*step).expect("a cancelled step is open").spec.label.clone();
-            let may_have_overlapped =
-                ledger.tables().job(step.job).is_some_and(|job| job.spec().is_concurrent() && job.has_state());
+            let may_have_overlapped = ledger.tables().job(step.job).is_some_and(|job| {
+                let is_first = || job.indices().find(|index| job.is_open(*index)) == Some(step.index);
+                job.has_state() && (job.spec().is_concurrent() || (!job.has_one_thread() && is_first()))
+            });
             // It must not live to read the cancellation of a child whose result it may have read before.
             let must_not_go_on =
                 cancel.recursive && ledger.tables().job(step.job).is_some_and(Job::has_unsure_children);

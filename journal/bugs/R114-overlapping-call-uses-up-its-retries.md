@@ -1,0 +1,17 @@
+# R114: an actor died for good when an overlapping call used up its retries
+
+**How it showed.** An async actor's call counted itself and waited, and another call's reply showed the count. The first then crashed too often, or had `max_task_retries=0`.
+Its error said that the actor went on as if it had not been called. The replay left it out, the other's reply differed, and the actor was ended.
+
+**Found by** a tester of the core's promises.
+
+**Cause.** A call that has used up its retries is skipped, whoever has seen what it did.
+
+**Fix.** While a replay lacks such a call, a difference does not end the actor. It goes on with a warning, unless it has `on_divergence="fail"` (`Job::lacks_a_call`).
+
+**Test.** `tests/bugs/retries/overlapping_call_uses_up_its_retries.py`.
+
+**Cost.** None for a call. Until its next checkpoint such an actor also goes on if it differs for another reason. The formats changed.
+
+**Still open.** Its state then disagrees with the replies that had shown that call: `tests/bugs/retries/replies_have_shown_a_call_that_is_left_out.py`.
+The call would have to be replayed as far as its turns go, and be abandoned there with any locks that it holds. That has not been tried.
