@@ -179,7 +179,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K50](bugs/K50-transport-unlike-asyncios.md): an async actor's transport lost data with no failure.
 - [K51](bugs/K51-replay-reorders-async-calls.md): an async actor's replay ran its calls out of order.
 - [K54](bugs/K54-restore-undoes-anothers-writes.md): a restore undid what another process had written. **Still open, in whole or in part.**
-- [K70](bugs/K70-datagrams-fill-the-disks.md): an async actor that received datagrams filled the disks, with no failure.
+- [K70](bugs/K70-datagrams-fill-the-disks.md): an async actor that received datagrams filled the disks, with no failure. **Still open, in whole or in part.**
 - [K75](bugs/K75-large-map-loses-its-path.md): an actor waited for ever for the file of its large map. **Still open, in whole or in part.**
 - [K76](bugs/K76-task-removes-its-shard.md): a task waited for ever for a shard that it had removed.
 - [K77](bugs/K77-restored-cleanup-closes-a-file.md): a cleanup that came back with a pickle closed another file.
@@ -251,7 +251,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R83](bugs/R83-sleeps-that-are-not-recorded.md): an actor with threads died in its replay if it had polled inside `unrecorded`.
 - [R85](bugs/R85-interrupt-left-a-lock-held.md): an interrupt left a lock held for good, with no failure at all.
 - [R86](bugs/R86-told-of-an-event-that-was-not-set.md): a replay was told that an event was set, and it never was.
-- [R87](bugs/R87-threads-name-as-a-key.md): a replay's work used what belonged to another thread.
+- [R87](bugs/R87-threads-name-as-a-key.md): a replay's work used what belonged to another thread. **Still open, in whole or in part.**
 - [R96](bugs/R96-harmless-calls-each-saved.md): harmless calls each waited for an image.
 - [R110](bugs/R110-new-seed-ahead-of-anothers-call.md): an async actor was given a new seed ahead of a call that rested on the old one.
 - [R111](bugs/R111-method-that-locks-ran-without-turns.md): a threaded actor died in its replay because its method took a lock.

@@ -30,3 +30,6 @@ received beyond 64 MB between two checkpoints. The actor is warned. TLS that a l
 
 A trial had the other thread accept a server's connections, and gave them the same transports. That program was then right. But each answer to a client must wait for its request to be saved, so one client's rate fell from 10,100
 a second to 290. And an actor that asks its own server, which comes back today, died in its replay: one end of that connection was recorded, and the other was not. No image holds a listening socket either, so all that it served would stay in its log.
+
+Another trial recorded a stream's sends and receipts as those of datagrams are. An actor that used `loop.sock_recv` then lived, but went on with its conversation on a new connection, and was given a wrong answer with no warning.
+Nothing has been tried for its own child, or for a thread's socket.

@@ -10,4 +10,4 @@
 
 **Cost.** The images. A recovery after 100 MB takes 0.5 s.
 
-**Limit.** A listener whose address is taken, or is another machine's, cannot have it again, and its user is warned. Unix sockets for datagrams still keep an actor from having an image.
+**Still open.** A listener whose address is taken, or is another machine's, cannot have it again, and its user is warned: `tests/bugs/checkpoints/listener_for_datagrams_loses_its_address.py`. It does not try again later. Unix sockets for datagrams still keep an actor from having an image.

@@ -30,3 +30,5 @@ The rule for executors also breaks programs that meet no failure. While four thr
 
 A second attempt left the threads alone, and took a checkpoint with the reply whenever one had been preempted while it computed. Nothing tells a race from work on separate arrays, so every such actor paid:
 one that only read its 400 MB of weights fell from 76 calls a second to 0.7, and with 8 MB from 63 to 27. It saved `hogwild_executor_dies.py` in one run of two, and could not save an async actor that had another call running.
+
+To let a library call keep its turn however long it lasts was tried. With no failure, a quick `status` call then waited 9.5 s for a hash of 9.7, and not 2.7. A call that waited in C for another would never end.
