@@ -311,3 +311,4 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [X8](bugs/X8-saved-recording.md): `upwell replay --save` wrote secrets for all to read.
 - [X9](bugs/X9-replay-in-shared-folder.md): `upwell replay` ran another user's files.
 - [X97](bugs/X97-secret-in-a-savepoint.md): a short task's secret reached the disks in a savepoint.
+- [X133](bugs/X133-restored-actor-imported-anothers-module.md): a restored actor imported another user's module.

@@ -13,3 +13,7 @@ Tests: `working_dir_moves_under_an_actor.py` and `working_dir_moves_from_a_taken
 An actor that has kept the path fails to find its file on a machine where another user has taken that name:
 `working_dir_moves_to_a_taken_name.py`. No name in a shared folder can be had for sure on every machine, since
 another user can see it on one and take it on the next. It needs a mount namespace for each worker, which many systems forbid.
+Worse, it reads whatever that user has put at the path, though it [imports nothing from there](X133-restored-actor-imported-anothers-module.md).
+
+A namespace was tried for just that restore, with the machine's own folder mounted over the taken name. As root the program passed. Anybody else needs a user namespace too, and the kernel refused that
+with `EINVAL`, since a worker has threads by then. It was not kept.

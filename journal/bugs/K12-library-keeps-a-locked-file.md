@@ -62,5 +62,6 @@ An unanswered call's writes are still made twice in these cases.
 
 An actor with threads writes again, or dies in its replay, if it has a large or shared file, opens one in a method and dies within seconds, or opens and closes it in each call: `threaded_actor_reopens_a_locked_file.py`.
 To put a shared file back would undo answered calls for as long as the replay took, while others can read and write it.
+The undo log was tried in its calls, answered ones too, and that program still had seven rows for four. Each call's log comes only as that call is replayed, so the first cannot be undone ahead of the later ones.
 
 A frozen process keeps its lock, so its successor waits, with a warning, until it wakes or ends.

@@ -41,4 +41,6 @@ The other process's writes stay, but the actor is ended, in these cases.
 - It died while that savepoint was being taken, or could have none, as with threads or a file of over 64 MB.
 - Its library had unlocked the file and kept it open: `lender_unlocks_and_dies.py`. A savepoint at the unlocking was tried, and the actor was still ended. No image in the middle of a call holds a file that is written and not locked.
 
-A replay on a private copy was not tried: DuckDB removes its journal by name as it closes, which would by then be the other's.
+A replay on a private copy was tried: in place of ending the actor, the restore put files in memory behind its descriptors, and left the real ones alone. `lender_unlocks_and_dies.py` then passed.
+But an actor with DuckDB, whose file another process had added a row to, replied that it had added its own, and removed the real journal by name as it closed. The file then had no table at all.
+Without the copy the actor is ended, and both earlier rows stay. To hide the names too would still lose, in silence, whatever the replay wrote past the point of the death. So it was not kept.

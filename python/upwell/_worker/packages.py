@@ -49,7 +49,7 @@ process.snapshot_hooks.append(_in_use)
 
 def folder_of(package: Package, job: str, session: Session, shelf: Path | None = None) -> str:
     try:
-        folder = (shelf or _shelf()) / f"{job}-{package.digest}"
+        folder = (shelf or own_shelf()) / f"{job}-{package.digest}"
         while folder not in _in_use and not _lock(folder):
             (payload,) = session.get([package.archive], None)
             _sweep(folder.parent)
@@ -63,15 +63,19 @@ def shelves() -> list[str]:
     return sorted({str(folder.parent) for folder in _in_use})
 
 
-def unpack_again(package: Package, job: str, session: Session, earlier_shelves: list[str]) -> None:
-    """For a checkpoint, which has kept its paths. Another user may have taken a shelf's name on this machine."""
+def unpack_again(package: Package, job: str, session: Session, earlier_shelves: list[str]) -> set[str]:
+    """For a checkpoint, which has kept its paths. Returns the shelves whose names another user has taken here."""
+    taken = set()
     for shelf in earlier_shelves:
-        with contextlib.suppress(OSError):
+        try:
             make_private_folder(shelf)
             folder_of(package, job, session, Path(shelf))
+        except OSError:
+            taken.add(shelf)
+    return taken
 
 
-def _shelf() -> Path:
+def own_shelf() -> Path:
     """Not under TMPDIR, which may differ between machines, while an actor that moves keeps the paths that it has."""
     return Path(scratch_folder("/tmp", "packages"))
 

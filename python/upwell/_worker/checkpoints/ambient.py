@@ -34,23 +34,33 @@ class Groundwork(NamedTuple):
     """Where the files of its `runtime_env` were."""
 
     def lay(self) -> None:
+        taken: set[str] = set()
         if self.shelves:
             from upwell._worker.packages import unpack_again
 
             program = attached().program
             for package in filter(None, [program.environment.working_dir, *program.environment.modules]):
-                unpack_again(package, program.job, attached().session, self.shelves)
+                taken |= unpack_again(package, program.job, attached().session, self.shelves)
         for name, value in self.variables.items():
             os.environ.pop(name, None) if value is None else os.environ.update({name: value})
         if self.path is not None:
-            sys.path[:] = dict.fromkeys([*self.path, *sys.path])
+            sys.path[:] = dict.fromkeys([*(_clear_of(taken, it) for it in self.path), *sys.path])
         if self.directory is not None:
-            os.makedirs(self.directory, exist_ok=True)  # It may have been a scratch folder, which a later call leaves.
-            os.chdir(self.directory)
+            directory = _clear_of(taken, self.directory)
+            os.makedirs(directory, exist_ok=True)  # It may have been a scratch folder, which a later call leaves.
+            os.chdir(directory)
         for name, value in self.jax_options.items():
             importlib.import_module("jax").config.update(name, value)
         for name, file in self.imports.items():
-            _import(name, file)
+            _import(name, _clear_of(taken, file))
+
+
+def _clear_of(taken: set[str], path: str) -> str:
+    """Another user has taken the names of those shelves, and the files are on this machine's own."""
+    for shelf in taken:
+        if path.startswith(shelf + os.sep):
+            return f"{sys.modules['upwell._worker.packages'].own_shelf()}{path.removeprefix(shelf)}"
+    return path
 
 
 def _import(name: str, file: str) -> None:

@@ -49,11 +49,12 @@ def is_image(checkpoint: Any) -> bool:
 def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: Any, past: list[PastTurns]) -> NoReturn:
     _, stream, changes, _ = checkpoint
     header: Header = pickle.loads(stream)
+    taken: set[str] = set()
     if header.packages:
         from upwell._worker.packages import unpack_again  # Its imports are slow, and few programs need them.
 
         for digest, archive in header.packages:
-            unpack_again(Package(digest, adopt(archive)), header.job, session, header.shelves)
+            taken |= unpack_again(Package(digest, adopt(archive)), header.job, session, header.shelves)
     lost = [path for path, disk in header.made.items() if order.has_fallback and disks.is_lost(path, disk)]
     lost += [path for path in header.needed if order.has_fallback and not disks.exists(path)]
     while True:
@@ -62,6 +63,8 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         if lacks and not order.has_fallback and (missing := header.wanted.missing()):
             substitutes += missing
             lacks = _native.image_lacks(header.requirements, substitutes)
+        # It would import whatever that user had put there.
+        lacks = lacks or [f"{shelf}, which another user has taken" for shelf in sorted(taken) if os.path.lexists(shelf)]
         if not lacks:
             base: Any = session.get([adopt(header.base)], None)[0]
             if _errors.is_error(base):
