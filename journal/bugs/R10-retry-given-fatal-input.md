@@ -28,6 +28,7 @@ file as it is, and all else as it was. That is free until it changes anything, a
 
 Still open: a step that has no such marker forgets all or nothing, as in [F3](F3-own-changes.md). So does one that changes another file and then makes a call after its marker. And an overlapping call forgets only what it read after its last call.
 A savepoint whose history was too large to keep cannot be gone back from.
-`tests/bugs/retries/task_counts_its_attempts_and_logs.py` shows the second.
+`tests/bugs/retries/task_counts_its_attempts_and_logs.py` shows the second. To show such a step its marker, and keep what it had logged since, was tried.
+That program then got past its crash, but one that appended a row for each attempt lost its second row, with no warning: writes are matched by their place.
 
 **Cost.** Up to four more attempts for each retry. `Op::Inputs`, `Reply::Replay` and a step have new flags.

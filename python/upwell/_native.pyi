@@ -425,6 +425,10 @@ class Noise:
         """Whether there has been any since last time."""
 
     @staticmethod
+    def note_collection(phase: str, _info: object) -> None:
+        """For `gc.callbacks`. Once a finalizer has made a call during one, every reply is noise."""
+
+    @staticmethod
     def take_at_reply() -> bool:
         """As `take`, and the files that the step has written are forgotten."""
 

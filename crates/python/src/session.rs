@@ -107,6 +107,7 @@ impl Session {
         subject: Option<u16>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
+        noise::note_request();
         noise::save_ahead_of(args)?;
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
         let made =
@@ -181,6 +182,7 @@ impl Session {
     }
 
     fn kill(&self, py: Python, actor: &ObjectRef, restart: bool) -> PyResult<ObjectRef> {
+        noise::note_request();
         let recipe = client::Recipe::kill(actor.0.clone(), restart);
         Ok(ObjectRef(self.client.submit(&self.host(py), &recipe, &Outgoing::default(), &[]).or_raise()?.remove(0)))
     }

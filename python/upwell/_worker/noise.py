@@ -5,6 +5,7 @@ The process is saved before anybody is shown what may rest on it.
 
 from __future__ import annotations
 
+import gc
 from importlib.machinery import ExtensionFileLoader
 from typing import TYPE_CHECKING, Any
 
@@ -28,6 +29,7 @@ _IN_TLS = {
 
 def install() -> None:
     Noise.watch()
+    gc.callbacks.append(Noise.note_collection)
     questions.replace_all(_IN_TLS, _ignoring)
     for name in "create_module", "exec_module":  # Most that draw as they load do so for an allocator, or for hashes.
         setattr(ExtensionFileLoader, name, _ignoring(getattr(ExtensionFileLoader, name), name))

@@ -12,6 +12,7 @@ mod reads;
 mod rebinding;
 pub mod writes;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::sync::OnceLock;
@@ -35,7 +36,20 @@ static IS_NOTED: AtomicBool = AtomicBool::new(false);
 /// The lasting addresses that have been given away, each with whether an image has been taken since.
 /// If so a replay has the same one, and it is noise no more. The lock is only held with the interpreter's.
 static SHOWN: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
+/// A finalizer has made a call while the collector ran. That runs at other moments in a replay, so every reply is noise.
+static COLLECTOR_CALLS: AtomicBool = AtomicBool::new(false);
 static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
+
+thread_local! {
+    static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For a call or a kill.
+pub fn note_request() {
+    if IS_COLLECTING.get() {
+        COLLECTOR_CALLS.store(true, Relaxed);
+    }
+}
 
 /// For a value that a worker's step is about to give away.
 pub fn look_at(payload: &Bound<PyAny>) {
@@ -146,7 +160,12 @@ impl Noise {
     fn take_at_reply() -> bool {
         let is_noisy = Self::take();
         writes::forget();
-        is_noisy
+        is_noisy || COLLECTOR_CALLS.load(Relaxed)
+    }
+
+    #[staticmethod]
+    fn note_collection(phase: &str, _info: &Bound<PyAny>) {
+        IS_COLLECTING.set(phase == "start");
     }
 
     #[staticmethod]
