@@ -5,7 +5,7 @@ use upwell_protocol::{Cancel, ObjectId, TaskId};
 use upwell_session::{self as session, Answer, Question, ReadError, Ticket, Urgency};
 
 use crate::threads::waiters::Want;
-use crate::{Error, Host, Outcome, Session};
+use crate::{Error, Host, Outcome, Recorder, Session, Site};
 
 #[derive(Clone, Copy)]
 pub struct Caller<'a>(pub &'a Session);
@@ -17,7 +17,9 @@ impl Caller<'_> {
     /// Returns once the request is saved, which may be long before anything comes of it.
     pub fn cancel(self, host: &impl Host, cancel: Cancel) -> Result<(), Error> {
         let author = &self.0.author;
-        let made = author.exchange.open()?.speak().cancel(cancel);
+        let number = Recorder(Some(self.0)).next_number(Site::of(&("cancel", cancel.task)));
+        let serial = number.map_or(0, |number| number | Cancel::OF_A_STEP);
+        let made = author.exchange.open()?.speak().cancel(Cancel { serial, ..cancel });
         author.settle(host, made)
     }
 

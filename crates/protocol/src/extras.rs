@@ -61,6 +61,16 @@ pub struct Cancel {
     pub serial: u64,
 }
 
+impl Cancel {
+    /// Set in the serials of a step, which count up from a hash, and are the same in each of its attempts.
+    pub const OF_A_STEP: u64 = 1 << 63;
+
+    /// Whether a replay is sending this again, after its step had gone on to send `later`.
+    pub fn precedes(&self, later: &Cancel) -> bool {
+        self.serial >= Self::OF_A_STEP && later.serial.wrapping_sub(self.serial) <= u32::MAX.into()
+    }
+}
+
 impl Extras {
     /// Whether results may be held back to share a write, at the risk that a crash is blamed on the wrong step.
     pub fn allows_haste(&self) -> bool {

@@ -234,9 +234,10 @@ impl<I: RecordedInputs> Session<I> {
         Proposal { made, identity: ticket.map(|ticket| Question { ticket, deadline: None }) }
     }
 
-    /// It is given its serial here, and is settled like a submission.
+    /// It is given a serial here unless it has a step's, and is settled like a submission.
     pub fn cancel(&mut self, cancel: Cancel) -> Made {
-        let cancel = Cancel { serial: self.requests.last_number + 1, ..cancel };
+        let serial = if cancel.serial >= Cancel::OF_A_STEP { cancel.serial } else { self.requests.last_number + 1 };
+        let cancel = Cancel { serial, ..cancel };
         let number = self.send(None, self.saves, Op::Cancel(cancel), Vec::new());
         self.write(Urgency::Now);
         Made { id: cancel.task, step: None, number, needs_save: self.saves }

@@ -57,7 +57,9 @@ pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
     if job.is_open(id.index) {
         let marked = job.annex.get_or_insert_default().cancelled.entry(id.index).or_insert(cancel);
         (marked.force, marked.recursive) = (marked.force || cancel.force, marked.recursive || cancel.recursive);
-        marked.serial = cancel.serial;
+        if !cancel.precedes(marked) {
+            marked.serial = cancel.serial;
+        }
         d.effects.push(Effect::Cancelled(id));
         spread(d, id);
     }
