@@ -92,6 +92,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C50](bugs/C50-replay-frees-an-actor.md): a replay freed an actor that its task could still reach.
 - [C145](bugs/C145-failed-call-had-dropped-a-handle.md): a call that was given up took its actor back to a handle whose actor had ended. **Still open, in whole or in part.**
 - [C147](bugs/C147-replay-cancelled-again.md): a replay's `cancel` interrupted its child a second time.
+- [C148](bugs/C148-cancel-went-round.md): a recursive cancel went round for ever in a history that named its own step.
 - [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work.
 - [F2](bugs/F2-imitations.md): the imitations lost writes and removed files.
 - [F3](bugs/F3-own-changes.md): a re-run met its own changes. **Still open, in whole or in part.**

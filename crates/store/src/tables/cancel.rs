@@ -55,13 +55,19 @@ pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
     chains::mark_if_unsure(d.tables, id.job);
     let job = d.tables.jobs.get_mut(&id.job).expect("the step was just found");
     if job.is_open(id.index) {
-        let marked = job.annex.get_or_insert_default().cancelled.entry(id.index).or_insert(cancel);
+        let cancelled = &mut job.annex.get_or_insert_default().cancelled;
+        let before = cancelled.get(&id.index).map(|it| (it.serial, it.force, it.recursive));
+        let marked = cancelled.entry(id.index).or_insert(cancel);
         (marked.force, marked.recursive) = (marked.force || cancel.force, marked.recursive || cancel.recursive);
         if !cancel.precedes(marked) {
             marked.serial = cancel.serial;
         }
+        let is_news = before != Some((marked.serial, marked.force, marked.recursive));
         d.effects.push(Effect::Cancelled(id));
-        spread(d, id);
+        // A damaged history may name its own step as a child.
+        if is_news {
+            spread(d, id);
+        }
     }
 }
 
