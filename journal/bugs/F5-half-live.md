@@ -20,7 +20,7 @@ So a task that streams a large file and makes calls has it copied to the store, 
 
 **Still open.** A task that reads more than that, and holds it or has threads, reads the rest again (`held_huge_file_changes_under_a_replay.py`). So does native code that is given a file of over 32 MB. The user is told.
 The old bytes must be kept somewhere, and no bound on that is right for every file. With none, each of a thousand tasks that load one large model would store it three times, and wait when the disks were full.
-That was not tried. A savepoint has [a harm of its own](F13-native-readers.md), too.
+A bound of 2 GB was tried, and made that program right. But three tasks that each loaded 300 MB then took 5.1 s and not 1.0, and each needed 634 MB and not 335, which could end a program that meets no fault. A savepoint has [a harm of its own](F13-native-readers.md), too.
 
 A file that the disks have no room for is read again too (`file_that_fits_no_disk_changes.py`), with a warning. We tried having the step wait ten seconds and raise, [as for other inputs](S70-large-input-left-out.md), and undid it.
 That failed programs which meet no fault and run well without it. On three nodes that shared 400 MB, two of six actors that each read 50 MB raised. One that read 3 MB in each call raised from about its fortieth on, and
