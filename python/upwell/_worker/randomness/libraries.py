@@ -69,7 +69,7 @@ class NumPyGenerator(Generator):
     def _watch_instance(self, module: Any) -> None:
         """Libraries hand it out, as scikit-learn does. It can have no attributes, so its class is changed."""
         methods = gc.get_referents(vars(type(self.instance)))[0]
-        for name in "seed", "set_state":
+        for name in "seed", "get_state", "set_state":
             methods[name] = _OfOneInstance(self.instance, getattr(module, name), methods[name])
         ctypes.pythonapi.PyType_Modified(ctypes.py_object(type(self.instance)))
 
