@@ -215,3 +215,12 @@ def test_a_program_may_replace_the_path_by_which_its_node_finds_our_libraries(tm
     """
     variables = os.environ | {"PYTHONPATH": os.pathsep.join(filter(None, sys.path))}
     subprocess.run([tmp_path / "bare/bin/python", "-c", source], env=variables, check=True, timeout=120)
+
+
+@pytest.mark.parametrize("kind", [dict, upwell.runtime_env.RuntimeEnv])
+def test_options_are_as_they_were_when_they_were_given(on_cluster, kind):
+    read, environment, variants = upwell.remote(lambda: os.environ["LEVEL"]), kind(env_vars={}), []
+    for level in "123":
+        environment["env_vars"]["LEVEL"] = level
+        variants.append(read.options(runtime_env=environment))
+    assert upwell.get([variant.remote() for variant in variants]) == list("123")

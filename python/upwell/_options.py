@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import math
 import numbers
 from collections.abc import Callable
@@ -111,6 +112,14 @@ def _check_name(name: str, value: Any) -> None:
         raise ValueError(f"An actor's {name} cannot be an empty string.")
 
 
+def _copied(value: Any) -> Any:
+    """Its giver may go on to change it. Only the containers are copied, since it may hold a module."""
+    if isinstance(value, dict):
+        value = copy.copy(value)
+        dict.update(value, {key: _copied(each) for key, each in value.items()})
+    return list(map(_copied, value)) if type(value) is list else value
+
+
 class Vocabulary(NamedTuple):
     subject: str
     checks: dict[str, _Check]
@@ -126,7 +135,7 @@ class Vocabulary(NamedTuple):
                 self.checks[name](name, value)
         if changes.get("placement_group", True) is None:  # Alone among options, it then means more than its default.
             changes = changes | {"placement_group": PlacementGroup.empty()}
-        return {name: value for name, value in (base | changes).items() if value is not None}
+        return {name: value for name, value in (base | _copied(changes)).items() if value is not None}
 
 
 _EVERYWHERE: dict[str, _Check] = {"enable_task_events": _instance(bool), "_labels": _instance(dict)}
