@@ -159,6 +159,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G156](bugs/G156-equal-functions-share.md): functions that were defined apart shared what they had captured.
 - [G157](bugs/G157-get-if-exists-too-late.md): `get_if_exists` returned an actor that was ending.
 - [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again.
+- [G171](bugs/G171-retried-generator-mixes-runs.md): a generator's retry gave some items twice, and others never.
+- [G172](bugs/G172-options-keep-the-callers-dict.md): `options()` kept its caller's dict.
+- [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read.
 - [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
@@ -270,6 +273,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R153](bugs/R153-wait-for-a-group.md): `PlacementGroup.wait` decided by a clock that was not recorded.
 - [R154](bugs/R154-clock-taken-for-a-method.md): SQLAlchemy's `Column(default=datetime.now)` raised in every task and actor.
 - [R158](bugs/R158-childs-working-dir.md): a replay made other calls if its child's `working_dir` had changed.
+- [R170](bugs/R170-copy-of-numpys-generator.md): copies of NumPy's global generator all drew the same numbers.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**

@@ -19,6 +19,21 @@ _FINGERPRINT_BYTES = 8
 _MAX_HELD_BYTES = 256 << 20
 
 
+class Streamed:
+    """What the attempts of a generator have yielded, for the one that follows an exception."""
+
+    def __init__(self) -> None:
+        self._prints = bytearray()
+
+    def note(self, item: Outgoing, index: int) -> None:
+        if index * _FINGERPRINT_BYTES == len(self._prints):
+            self._prints += digest(item)[:_FINGERPRINT_BYTES]
+
+    def fingerprints(self) -> list[tuple[int, bytes]]:
+        starts = range(0, len(self._prints), _FINGERPRINT_BYTES)
+        return list(enumerate(bytes(self._prints[start : start + _FINGERPRINT_BYTES]) for start in starts))
+
+
 class SavedItems:
     def __init__(self) -> None:
         self._end = 0

@@ -19,7 +19,7 @@ from upwell._recording import site_of
 from upwell._serialization import detached, dumps
 from upwell._submission import unpack
 from upwell._worker import failures, noise
-from upwell._worker.items import SavedItems
+from upwell._worker.items import SavedItems, Streamed
 from upwell._worker.results import FAILED, results_of
 from upwell.exceptions import TaskCancelledError
 
@@ -59,6 +59,7 @@ class Performance:
         self._performer = process.engine.Performer(session)
         self._is_async = is_async
         self._yielded: list[Any] = []
+        self._streamed = Streamed() if self.manner.retries else None
 
     async def perform(self, find_function: Callable[[], Callable[..., Any]]) -> Outcome:
         """A retry is the same step going on, so what it submits is new, and a replay repeats every attempt."""
@@ -132,11 +133,16 @@ class Performance:
     async def _stream(self, items: _Items) -> list[Outgoing | Failure]:
         count, so_far, backpressure = 0, None, self.manner.backpressure
         saved = SavedItems()
+        if self._streamed is not None:
+            saved.expect(self._streamed.fingerprints(), 0)
         while item := await items.take():
             # At any item, since this may be a savepoint that has just been restored.
             if news := self._performer.take_saved_items(self._id):
                 saved.expect(news, count)
-            so_far = self._performer.yield_item(count, saved.exchange(item, count), so_far)
+            item = saved.exchange(item, count)
+            if self._streamed is not None:
+                self._streamed.note(item, count)
+            so_far = self._performer.yield_item(count, item, so_far)
             count += 1
             if self._stops_here(items):
                 return [dumps(None)]
