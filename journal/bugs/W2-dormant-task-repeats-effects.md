@@ -40,6 +40,8 @@ of its template has it, or any with `UPWELL_BLOCKED_TASKS`. The rest are never m
 
 The test is `tests/bugs/calls/dormant_task_repeats_unwatched_change.py`. To look for harm, 439 tests of tasks, crashes, images, signals, PyTorch and the standard library were run once with the filter in every worker, and all passed.
 
+The engine must not block SIGSYS itself. Its claims on files did for a while, and no task that had written a file was then made dormant, as `tests/test_dormancy.py` showed.
+
 It costs a signal for each system call of such a task, which was not measured. A deep program keeps up to 128 more processes, and more tasks refuse.
 
 ## Still open

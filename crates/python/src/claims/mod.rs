@@ -45,6 +45,7 @@ fn with_locked<S, T>(state: &Mutex<S>, act: impl FnOnce(&mut S) -> T) -> T {
     unsafe {
         let (mut all, mut before) = mem::zeroed();
         libc::sigfillset(&mut all);
+        libc::sigdelset(&mut all, libc::SIGSYS); // To block it would lift the filter that dormancy needs.
         libc::pthread_sigmask(libc::SIG_BLOCK, &all, &mut before);
         let outcome = act(&mut state.lock().unwrap_or_else(PoisonError::into_inner));
         libc::pthread_sigmask(libc::SIG_SETMASK, &before, ptr::null_mut());
