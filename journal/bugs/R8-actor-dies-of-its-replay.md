@@ -47,6 +47,8 @@ An object keeps the one that it has shown, and no two living objects show the sa
 
 - A clock that C code reads for itself, or that is read under `unrecorded` (`actor_replying_with_native_clock_dies.py`). `checkpoint="every_call"` avoids it.
   A stub on `clock_gettime` was tried. Every step of MuJoCo, and every call of JAX and Arrow, was then noise, at 60 ms each: they time themselves, and nothing shows that they keep the time to themselves.
+  A stub that notes only `CLOCK_REALTIME` was tried next. That program was then right, and MuJoCo, JAX, PyTorch, PyBullet, SQLite and scikit-learn made no noise in twenty calls each.
+  But all twenty of Arrow's and of DuckDB's did, where none had. It was left out, since nobody has yet tested what a save at every such call does to their users. It also misses `time` and `gettimeofday`.
   To take a clock under `unrecorded` for noise was tried too, and such an actor came back exact. But every call that timed itself there, as the documents advise, took 63 ms and not 1,
   and put the actor's memory on the disks. It was not kept.
 - An actor that gave out `id`s as keys, and could not be saved with them, goes on with a warning. Its replay has filed the objects under other keys, so an old one finds nothing, or another object.
