@@ -3,6 +3,8 @@
 **How it showed.** An idle actor whose worker was killed every few seconds died for good at the fourth kill, with all of its state. A task or
 a method that made a hundred calls between kills failed at the fourth.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** `tables/crashes.rs` added to one count for the job at every death, and only a finished step cleared it.
 
 **Fix.** The node says what the worker was doing: at rest, recovering, or running certain steps. Each open step has its own count, which begins

@@ -2,6 +2,8 @@
 
 **How it showed.** A task placed five orders with random IDs and waited. After three kills of its worker the actor had ten.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Three deaths at one point were taken for proof that the inputs were to blame, and the whole tape was erased.
 
 **Fix.** The guess is gone. A worker that ends itself says so first, from the thread that does it: `client/src/worker/last_words.rs` sees faults and

@@ -2,6 +2,8 @@
 
 **How it showed.** Three of five nodes crashed together, and two came back. No call was answered until the third did.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A voter that restarts has no seat, so Raft had two of five. No recovery began, since the dead node counted as an unchanged seat.
 It would have needed that node too, and only the lowest ID could convene it.
 

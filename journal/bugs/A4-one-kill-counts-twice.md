@@ -2,6 +2,8 @@
 
 **How it showed.** All of a node's workers were killed at one stroke. An actor with `max_restarts=1` died for good, and tasks failed with "died 4 time(s)".
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The node heard of the deaths one by one, handed the job to an idle worker that was already dead, and charged it again.
 
 **Fix.** A worker says when it begins a task, a constructor, a restore, or a call that cannot afford a wrong charge. A death counts only against

@@ -2,6 +2,8 @@
 
 **How it showed.** One call aborted its process, and all twenty behind it raised `CallCrashedError`, though most had never begun.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Every open call in such an actor's log was charged for each crash.
 
 **Fix.** The thread that ends the process names the call that it acts for ([A2](A2-kills-redraw-inputs.md)), and only that call is charged. A kill from

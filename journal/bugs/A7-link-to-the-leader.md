@@ -3,6 +3,8 @@
 **How it showed.** The link broke between the leader and a driver's machine. That node was declared dead, and its shard went to the leader.
 The driver got nothing done for 48 s, though five other nodes were in reach.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The leader alone judged who is alive, and joining took a round trip with it. Only letters and blobs went round a broken link.
 
 **Fix.**

@@ -3,6 +3,8 @@
 **How it showed.** After one death, `get` hung if only the dead node had the task's resource, or if actors had since taken every
 core. If the task's module had been edited, a value that had been read raised `NondeterminismError`.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The copy was skipped for any cheap declared task, without asking whether a re-run could be placed or would run the same
 code.
 

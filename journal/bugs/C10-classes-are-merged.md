@@ -3,6 +3,8 @@
 **How it showed.** Two tasks returned instances of local classes that differed only in the order of a dict. Reading the second
 changed the first.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A returned class's ID left out its task, so that a re-run from lineage would give the same bytes.
 
 **Fix.** The task is always in the ID, and such a result is copied rather than recomputed (C1).

@@ -3,6 +3,8 @@
 **How it showed.** Drop an actor that has a `subprocess.Popen`, and no task ran on its node again. A task that started a child and
 crashed stopped a cluster of three, one node with each retry.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The node reads a worker's output once more when the worker ends, on its own loop. The pipe was a blocking one. It was
 empty, and the child held it open.
 

@@ -3,6 +3,8 @@
 **How it showed.** A task that made and dropped six one-CPU actors in turn hung on four cores. So did a driver that showed each to
 an actor which kept no handle.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A history held every actor that it named, just as a live handle does.
 
 **Fix.** A replay needs the replies, and not the actor. When a worker drops its last handle to an actor that has a name or

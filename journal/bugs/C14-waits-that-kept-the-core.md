@@ -2,6 +2,8 @@
 
 **How it showed.** As many tasks as cores polled with `wait(timeout=0)`, or called `get` in a thread. Their subtasks never started.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A wait with no time left was answered before its task was counted as blocked, and a thread's read named no task.
 
 **Fix.** [A process has one task](C5-one-task-to-a-process.md), so a read by any of its threads counts for that. A wait that runs out of time starts one

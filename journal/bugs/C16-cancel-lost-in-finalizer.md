@@ -2,6 +2,8 @@
 
 **How it showed.** Python dropped the `KeyboardInterrupt` in a `__del__`, and the task then ignored every later `cancel`.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A step was interrupted once, however often it was cancelled.
 
 **Fix.** Each `cancel` has a serial, and each new one interrupts a task again. The same one may arrive twice, as when a parent passes it on, and

@@ -2,6 +2,8 @@
 
 **How it showed.** `get(timeout=2)` took 20 s while the nodes that had the values were frozen.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The timeout covered the wait, but not the fetch that followed.
 
 **Fix.** The wait of such a `get` ends only when the large values are on the reader's node. So a step records a timeout there as

@@ -2,6 +2,8 @@
 
 **How it showed.** A daemon thread was unpickling in `get` when the script ended: "FATAL: exception not rethrown".
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Python ends such a thread by unwinding it, and a Rust frame lay under `pickle.loads`.
 
 **Fix.** `pickle.loads` is called from Python, and the methods of a ref that run Python are written in Python.

@@ -3,6 +3,8 @@
 **How it showed.** A task kept a `put` or an actor in a global, and the next task there got `ObjectExpiredError` or
 `ActorDiedError`. A living actor lost each ref that its checkpoint left out.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Only the step held what it made or read, and that hold ended with the task or at the next checkpoint.
 
 **Fix.** The lease counts every ref in the process. Before a task finishes or a checkpoint is sent, it takes a hold on each that

@@ -3,6 +3,8 @@
 **How it showed.** `f.remote()` in a child of a connected driver silently started a private node, which ended with the child.
 Children that ran ahead lost their last calls.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A child forgot its parent altogether. Only `atexit` saved provisional work, and such a child runs none.
 
 **Fix.** First use in a child joins its parent's cluster and namespace, however the child was started. A forked one also inherits

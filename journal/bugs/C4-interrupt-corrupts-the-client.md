@@ -3,6 +3,8 @@
 **How it showed.** After an interrupt in `batch()`, every later `remote()` returned unsaved. After one in `ref.future()`, no
 future of that process completed.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** `KeyboardInterrupt` can land between any two instructions: after a batch was opened and before its `try`, between
 asking for a value and noting the ticket, and inside `Condition.__enter__`, which is Python.
 

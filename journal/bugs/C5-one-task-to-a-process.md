@@ -3,6 +3,8 @@
 **How it showed.** With no fault, blocked tasks read each other's globals, variables and working directory, `signal.signal` raised, and one
 task's crash failed its neighbours. A brief declared child overwrote its parent's globals.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Once a node had twelve more workers than cores, it sent a task to a worker whose own was blocked, where a spare thread ran it.
 And a declared task ran its brief children itself.
 

@@ -3,6 +3,8 @@
 **How it showed.** With no fault, tasks had the decimal precision, the variables and the PyTorch settings of a program that had ended. `TZ` and `TMPDIR`
 in `env_vars` were ignored.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Any idle worker took any task, and swapped only its path, its directory, the named variables and the user's modules. Variables were set
 long after Python and its libraries had read them.
 

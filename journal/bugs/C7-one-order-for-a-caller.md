@@ -3,6 +3,8 @@
 **How it showed.** With no fault, a call overtook an earlier one that waited for an argument, if it came from a declared task's thread, from a thread
 whose task had returned, or from `__ray_shutdown__`. After a node's death, the calls of a declared task's thread were applied again.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** No step was found for such a call, so it was made on the process's lease, which had an order of its own and no history.
 
 **Fix.** A declared step's threads are branches of it, as an undeclared step's are. A call that is still made on the lease takes its place among

@@ -3,6 +3,8 @@
 **How it showed.** One that refilled an array gave [2, 2, 2] for [0, 1, 2]. Besides, a plain generator that raised
 `StopAsyncIteration` ended its stream with no error.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The payloads pointed into the array until the task finished. The worker used `StopAsyncIteration` for its own end of
 items.
 

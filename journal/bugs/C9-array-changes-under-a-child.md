@@ -2,6 +2,8 @@
 
 **How it showed.** A driver handed each batch to a `multiprocessing.Process` and dropped it. The children read later batches.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The parent gave the loan back while the child still mapped the store.
 
 **Fix.** Before a fork, and when a connection ends, the client takes a read lock on each part of the shared memory that it has on loan. The

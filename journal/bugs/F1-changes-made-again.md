@@ -3,6 +3,8 @@
 **How it showed.** A task emptied a folder, had children fill it, and lost its node. It returned "done" with 10 of 20 files. So with `open("w")`,
 `shutil.copy`, `torch.save`, `rm` in a shell and a POST.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A change was performed first, or again, and only its outcome was taken from the log.
 
 **Fix.** Each is a `Request` (`_worker/inputs/outside.py`), and one that is in the log is not performed. A logged `Popen` that has ended is

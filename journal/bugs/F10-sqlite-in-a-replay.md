@@ -2,6 +2,8 @@
 
 **How it showed.** Two tasks claimed jobs from a table. After a death four of 120 were never reported. Two that counted in a `diskcache` reported 148 totals for 120.
 
+**Found by** [the fifth audit of ordinary programs](../../docs/audit.md#ordinary-programs).
+
 **Cause.** SQLite reads and writes in C, so nothing was recorded. Only an actor's answered calls were safe, by a checkpoint with each reply.
 
 **Fix.** Each statement to a file is a request, and is logged with its rows (`_worker/inputs/statements.py`). A replay runs only those whose effect died with the

@@ -2,6 +2,8 @@
 
 **How it showed.** A task posted 60 losses by httpx, and the server had 79. So with aiohttp, and with a robot that was sent lines over TCP.
 
+**Found by** [the fifth audit of ordinary programs](../../docs/audit.md#ordinary-programs).
+
 **Cause.** Only `http.client` was recorded.
 
 **Fix.** A response is logged once it has been read, at httpx's transport and at aiohttp's connector (`_worker/inputs/http_clients.py`).

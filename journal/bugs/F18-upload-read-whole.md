@@ -2,6 +2,8 @@
 
 **How it showed.** A task that posted 200 MB from a generator held about 800 MB.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** [F12](F12-other-clients.md) knows a request by its body, and took one without `Content-Length` to be short.
 
 **Fix.** It is read ahead as far as 64 MB, and known by those. The rest is sent as it comes, and its checksum is logged with the response. A replay draws as much, and reports a rest that differs.

@@ -2,6 +2,8 @@
 
 **How it showed.** `scratch_folder_loop` in `make ordinary` failed once, silently: after a node's death its folder had one file too many.
 
+**Found by** a run of `make ordinary`.
+
 **Cause.** A restore makes an output that is missing, since that may have been on a lost disk. But the job may itself have removed or renamed it since. That change is in the log, so the replay did not make it again.
 
 **Fix.** A restore notes the files and folders that it had to make. When the replay comes to a logged removal or move of one, it takes that away (`disks.take_away`).

@@ -2,6 +2,8 @@
 
 **How it showed.** A replayed `np.memmap` mapped a private copy, appends were left out because another task had written equal lines, and `os.walk` ignored pruning.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Each compared the disk as it was now with the past, and guessed.
 
 **Fix.** `updates.py`, `growth.py` and the skipping of equal bytes are deleted. Reads, and writes to a file that was not begun empty, are logged by `handles.py`.

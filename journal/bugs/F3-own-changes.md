@@ -2,6 +2,8 @@
 
 **How it showed.** A claimed scene was never rendered, moved files were never counted, and a task loaded the model that it had just saved.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The record was dropped at a worker's death, and was never saved for a task's writes, after 256 changes, or where calls overlap.
 
 **Fix.** Every change is saved as begun and as done, in tasks, in overlapping calls and in an actor's own threads. A kill keeps the record ([A2](A2-kills-redraw-inputs.md)).

@@ -2,6 +2,8 @@
 
 **How it showed.** A task posted 24 results and looked at each status. After two deaths the server had 29.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** A response was logged only if all of its body had come by the time that it was released, and that is a race.
 
 **Fix.** One that its user has left is logged as far as it had come. A replay is given that much, on a connection that stays open (`_worker/inputs/http_clients.py`).

@@ -2,6 +2,8 @@
 
 **How it showed.** An actor ran each trial in a folder of its own, by `os.chdir`, and cleared away the last. It died in its replay.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** `os.chdir` was not recorded, and raised `FileNotFoundError`.
 
 **Fix.** It is a request. A replay that finds the folder gone puts an empty one back, and takes that away when it comes to the removal, as in [F19](F19-removed-file-came-back.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** A task wrote 24 reward functions to one file in turn, loaded each, and reported its score. After two deaths there were 49 reports.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** `importlib` and `runpy` read source without `open`, so that was not recorded.
 
 **Fix.** A file that the user's code loads by `exec_module`, `load_module`, `reload` or `run_path` is recorded, and a replay compiles what it held (`_worker/inputs/sources.py`). So is the absence of such a file.

@@ -2,6 +2,8 @@
 
 **How it showed.** A task joined a process that appended a line, and lost its worker. The line was there twice, and nothing was said.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** A child had no session, so nothing in it was recorded. And it cannot be left out as a command is: it may answer by a queue, a pipe or shared memory.
 
 **Fix.** It has a tape of its own (`_worker/inputs/processes.py`). If it has changed anything, its parent logs that tape when it sees it end. A replay starts it again with the tape,

@@ -2,6 +2,8 @@
 
 **How it showed.** A cached helper read two files of one name. The first worker had one of them already, and the replay got one file's contents for both.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The key was the line of code, with the base name, the host or nothing.
 
 **Fix.** It has all the arguments: absolute paths, a command with its folder, input and variables, and a request's method, URL and body. An exception is an outcome

@@ -3,6 +3,8 @@
 **How it showed.** A task that drained an inbox returned half of its messages, on a machine with another boot ID, or with its helper in `site-packages`.
 A task that trained 2 MB of weights trained them twice.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** `exists` was asked afresh on any other machine. Questions were recorded only for user code, `scandir` never, and files only up to 1 MB.
 
 **Fix.** All are recorded, for packages and the standard library too. `exists` is asked afresh only if the path now leads to another disk. A file is kept up to

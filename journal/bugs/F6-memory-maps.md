@@ -2,6 +2,8 @@
 
 **How it showed.** An actor with 16 MB of state counted 20 calls in a map, lost its node, and then counted 40. A small one that died inside a call answered 1, 2, 4.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The checkpoint with each reply was given up above 8 MB of state. And nothing undid what an unanswered call had written.
 
 **Fix.** That checkpoint goes at any size. What a map holds is saved when it is made, as a call begins and after each `get` or `wait`, and a re-run works on a view of that

@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, a `multiprocessing.Process` that a call of a threaded actor started did its work, and then had an `exitcode` of 1.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** Such a call runs on an executor's thread. As the child ended, Python joined each of those, and one of them was the child's own.
 
 **Fix.** A child forgets its parent's executors (`_worker/overlap/threads.py`), as it does in later versions of Python.

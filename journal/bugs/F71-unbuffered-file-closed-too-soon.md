@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, `open(path, "rb", buffering=0).read()` raised `EBADF` in a task. So did a `write`.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** The recorder's methods are set on the raw file, and do not refer to it, since a cycle would put off its closing. So it was garbage as soon as the method had been looked up.
 
 **Fix.** Once a step has been given a raw file, the class binds those methods to it at each lookup (`_worker/inputs/raw_files.py`).

@@ -2,6 +2,8 @@
 
 **How it showed.** A task or an actor called `tofile` or `numpy.save` on a file that it had opened for appending, and died before closing it. The file had that array twice, or a second body with no header. Nothing was said.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** NumPy writes by the file's number, so only the closing was logged.
 
 **Fix.** Unless the step began with an empty file, `tofile` writes to a file in memory, which is copied by recorded writes (`_worker/inputs/files.py`).

@@ -2,6 +2,8 @@
 
 **How it showed.** A task appended to `io.FileIO(path, "a")` eight times, and died after four. The file had twelve. One that counted files by `os.fwalk` was given the later counts.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** That class opens its file in C, without `open`. And a path that is relative to a descriptor, by `dir_fd`, is not recorded.
 
 **Fix.** What is asked for by a folder's descriptor is logged under that folder's path (`_worker/inputs/folders.py`). Openings, questions and changes had to be done together, since a replay that left out one kind would trip over the rest.

@@ -2,6 +2,8 @@
 
 **How it showed.** A task read 600 files of 900 kB, with a call after each. A node grew by 1.9 GB.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Their contents were on the tape, which is in the tables.
 
 **Fix.** An outcome of over 32 kB is put in the object store, once for equal contents, and the tape has its name. The step holds it, outside its history.

@@ -2,6 +2,8 @@
 
 **How it showed.** Three processes took 90 items from a queue, and each wrote its own to a file. Their task died between two joins. Some items were then in two files and some in none, in 5 runs of 10. Nothing was said.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** [F34](F34-joined-process.md) gave each child that had ended a tape, so its file was left as it was. But the replay shared the items out in another way, and the others wrote theirs anew.
 
 **Fix.** A child that has run beside another leaves no tape if it may have heard from one (`_worker/inputs/siblings.py`). It is run again in full, and so appends twice, as [F11](F11-children-run-again.md) says. It has heard if it has:

@@ -3,6 +3,8 @@
 **How it showed.** A detached actor with `soft=False` was dead for good after its machine had frozen for 16 s. A task that pinned
 its subtasks to its own node failed when it was run again elsewhere.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The placer failed a pinned job ten seconds after its node was last alive.
 
 **Fix.** Such a job waits, with a warning, until the node returns or `upwell forget` is run. A child that a job pins to its own

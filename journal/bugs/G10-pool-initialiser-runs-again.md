@@ -2,6 +2,8 @@
 
 **How it showed.** Each process took its rank from a `Queue`. A recovered one took again, from an empty queue, and `map` never returned.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The pool's actor was restored by running its initialiser, live.
 
 **Fix.** It has no pickle, and comes back from an image or by a replay, as any such actor does. One without an initialiser keeps its

@@ -2,6 +2,8 @@
 
 **How it showed.** The user's own subclass of RLlib's `ReplayBuffer` raised `ActorDiedError` after one death.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** `recovery="restart"` was chosen by the class's bases alone.
 
 **Fix.** It is chosen only if the library's own code also makes the actor.

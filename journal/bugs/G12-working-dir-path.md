@@ -3,6 +3,8 @@
 It was unpacked under `TMPDIR`, which a batch system sets differently on each machine. An actor that had kept a path or an open
 file could not go on elsewhere. Now it is always under `/tmp`.
 
+**Found by** the audit of `d39d859`.
+
 The path still differed if the user's ID did, or on a machine where the usual name in `/tmp` was taken and the folder was under `~/.upwell`
 ([X3](X3-temporary-names.md)). So a checkpoint says where the folder was, and a restore unpacks it there too, if no other user controls that place.
 

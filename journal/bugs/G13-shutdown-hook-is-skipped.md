@@ -3,6 +3,8 @@
 **How it showed.** An actor wrote out its buffer in that hook. Its node died, and its handle was dropped while it waited for room
 or ran its calls again. The file was never written.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The actor was buried at once, and the hook was run only if a worker happened to be idle.
 
 **Fix.** Such an actor is first marked as dismissed, in the log. That frees its name and turns new calls away. Its hooks are added to its

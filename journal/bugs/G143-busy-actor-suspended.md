@@ -1,8 +1,8 @@
 # G143: an actor whose own thread was at work was suspended as idle
 
-**Found by** a tester of the core.
-
 **How it showed.** A script died with its node. Its saved task read a queue that an actor's thread was filling. That actor was suspended, and the task waited. So was a detached actor's child, which does not end with the script.
+
+**Found by** a tester of the core.
 
 **Cause.** An actor counted as idle if it had had no call. And only its own options were asked whether it was detached.
 

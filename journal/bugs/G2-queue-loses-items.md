@@ -3,6 +3,8 @@
 **How it showed.** A script that was killed in `get()`, and each `asyncio.wait_for(queue.get_async(), t)` that timed out,
 swallowed a later item.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The call that waited also took, and it stayed open in the actor.
 
 **Fix.** One call waits and another takes, and the same goes for `put`. A reader that is cancelled or interrupted during the take

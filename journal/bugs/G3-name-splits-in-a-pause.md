@@ -3,6 +3,8 @@
 **How it showed.** Two programs shared a counter by name. After the maker's machine had frozen for 16 s, they had one each, and
 gave out the same IDs.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A name could be taken from the actor of a driver that had been silent for ten seconds.
 
 **Fix.** It cannot. `get_if_exists` finds the living actor, and a plain claim raises an error that names `upwell stop`.

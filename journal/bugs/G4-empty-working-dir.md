@@ -2,4 +2,6 @@
 
 The same bug as [U1](U1-empty-working-dir.md).
 
+**Found by** the audit of `d39d859`.
+
 Test: `tests/bugs/extras/working_dir_is_empty_after_power_cut.py`.

@@ -2,6 +2,8 @@
 
 **How it showed.** Actors that see all of their node's devices kept `cuda:{get_gpu_ids()[0]}`. One that had device 1 was recovered with device 0, and device 1 went to a new actor.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The scheduler chose afresh, and the actor's state had the old index.
 
 **Fix.** The indices go into each pickle, and into the constructor's record. Before any user code runs, a recovered worker asks its node for them (`Op::KeepGpus`), and has them if they are free.

@@ -2,6 +2,8 @@
 
 **How it showed.** With `global scale` in the script, `map` gave [0, 1, 2] for the standard library's [0, 10, 20].
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Each pickle had its own copy of the script's globals.
 
 **Fix.** In a pool that has an initialiser, each process has one dict of globals for each such module. A later pickle adds the

@@ -3,6 +3,8 @@
 **How it showed.** With no fault, a counter, a cache or a random generator in a global started again with each chunk, unless the pool had an initialiser. So did a mutable default,
 or a decorator's variable, in any pool. And a result gave the driver's class the attributes of the pool's process, and methods with a copy of its globals.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** As in [G6](G6-pool-initialiser.md): each pickle had its own copy of all those.
 
 **Fix.** Every pool's process has one copy of each (`util/multiprocessing/scopes.py`). A class that a result takes back is filled in only by a reader that lacks it.

@@ -3,6 +3,8 @@
 **How it showed.** A script's machine froze, its first actor was suspended, its second took the GPU, and its next call waited for
 ever. A GPU node was replaced, and a group that was only queued took it from the group whose actor had been there.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Room that had been lost was free for anyone, and each shard's planner raced for it alone.
 
 **Fix.** A node remembers which of a program's actors started there while others of it were suspended. When the driver returns,

@@ -3,6 +3,8 @@
 **How it showed.** A STRICT_SPREAD group lost its GPU bundle, and its CPU bundle stayed on the only other GPU node. With no fault,
 PACK never placed 3, 3, 2, 2, 2 and 2 CPUs on two nodes of 7.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The planner judged only with the old layout kept, and the packing was greedy.
 
 **Fix.** A group gives up the bundles that it has left if the others could never fit beside them and the whole could. It also does

@@ -3,6 +3,8 @@
 **How it showed.** A log was rotated, an input removed or a scratch folder left, and then a node died. The actor waited for ever, or died. With a
 mapped file that had been replaced, it silently read the new one.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** An image refused any file that differed from the one that it had known. A pickle had only paths.
 
 **Fix.** Both kinds carry each data file of up to 64 MB that is open for reading or mapped: an image among its pages, a pickle as one stored value that

@@ -2,6 +2,8 @@
 
 **How it showed.** A test that waited for an image failed once on a loaded machine.
 
+**Found by** that test, and by reading. Who ran it is not recorded.
+
 **Cause.** The thread that writes an image was known by its ID, in two wrong ways. An order that came while that thread was ending was turned down, and none follows if the history is light. And the next
 thread to be started is given the same ID, so an actor that started one had no more images, and a reply that needed one waited for ever.
 

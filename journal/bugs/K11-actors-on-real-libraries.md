@@ -25,6 +25,8 @@ Pillow, loguru, tokenizers, Dask, NetworkX and CMA. The others were these.
 | DuckDB on a file | Dead | Dead: [K12](K12-library-keeps-a-locked-file.md) |
 | aiohttp in an async method | Dead | Dead: [K13](K13-async-actor-on-a-socket.md) |
 
+**Found by** the author of those actors.
+
 **Cause.** An image was declined for any file that was open for both reading and writing, and for any socket.
 
 **Fix.** It holds such a file if what is read from it is recorded, as through a Python file or SQLite, or if it has no path and up to 64 MB (`_worker/snapshots/open_files.py`). It leaves out an idle HTTP

@@ -2,6 +2,8 @@
 
 **How it showed.** An actor with DuckDB on a file was replayed from its constructor, found its own table, and was ended. So were actors with h5py, netCDF, LMDB and RocksDB.
 
+**Found by** [a trial of new actors](K11-actors-on-real-libraries.md), by someone who had no part in the fixes.
+
 **Cause.** No image held a lock, or a file that native code both reads and writes, and such a library has no pickle.
 
 **Fix.** An image holds the files that native code has locked, and those that it writes in the same folder (`_worker/snapshots/locked_files.py`). A restored process takes the locks again,

@@ -2,6 +2,8 @@
 
 **How it showed.** An async actor asked a server by an asyncio stream, or by aiohttp. Its replay asked again, and was ended because the answers, or their order, differed.
 
+**Found by** [a trial of new actors](K11-actors-on-real-libraries.md), by someone who had no part in the fixes.
+
 **Cause.** Its loop recorded which sockets were ready, and not what they brought. No checkpoint can go with a reply, since other calls are in the middle of their own conversations.
 
 **Fix.** The loop gives out transports of its own (`_worker/overlap/transports.py`). The real connection, with its TLS, is on a loop in another thread (`wires.py`). All that it brings is mail, and is recorded

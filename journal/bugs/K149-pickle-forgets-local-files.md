@@ -1,8 +1,8 @@
 # K149: an actor whose snapshots were refused for its local files turned to pickles, which lack them too
 
-**Found by** a tester of the operator's tools.
-
 **How it showed.** A plain actor wrote files in its machine's own temporary folder, and worked for 26 s. Its machine then died. One file was missing, and another began again from nothing, with no warning.
+
+**Found by** a tester of the operator's tools.
 
 **Cause.** No other machine sees those files, so its images are refused. After a few refusals it turns to pickles. A pickle loads anywhere, and cuts off the history whose replay would have made the files again.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A library was replaced, or the machines that were left lacked AVX2. A counter in pure Python never answered again.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The history was dropped once other machines had said that they could restore the image. They were not asked again.
 
 **Fix.** What a checkpoint or a savepoint cuts off is put aside, encoded, as the job's *fallback* (`crates/store/src/tables/fallback.rs`). When no node that is left can

@@ -2,6 +2,8 @@
 
 **How it showed.** The state had a `tzinfo` whose constructor takes an argument, or a library's object that loads only with some values. The first recovery gave `ActorDiedError`.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** No whole pickle is ever loaded on trial, and the calls before it were gone.
 
 **Fix.** A worker that cannot load a checkpoint, or that crashes in loading it, has its job [fall back](K2-snapshot-fits-no-machine.md) on the history behind it.

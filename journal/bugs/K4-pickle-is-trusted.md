@@ -2,6 +2,8 @@
 
 **How it showed.** After one node's death an actor had silently lost a PyTorch hook, a MuJoCo callback, a signal handler, a library's counter or its thread.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A pickle was refused only if something was seen to be missing, and some ninety packages were taken on trust.
 
 **Fix.** The checkpoint is an image of the process, and until there is one the actor is replayed from its constructor. A pickle is for an actor that asks, or that no image can hold

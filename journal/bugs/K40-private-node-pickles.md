@@ -2,6 +2,8 @@
 
 **How it showed.** In a script with no cluster, an actor whose worker died lost all that [a pickle misses](K4-pickle-is-trusted.md): a signal's handler, a time zone, a library's counter. Nothing was said.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** A worker took no images if its cluster saves nothing to disk. But a private node does recover from a worker's death, and so it fell back on pickles.
 
 **Fix.** Its actors have images between calls and with replies, as on a cluster. Long steps still have no savepoints there, and are replayed.

@@ -2,6 +2,8 @@
 
 **How it showed.** A thread that waited in a `finally` went round again. A task waited on another event, or lost its context. After `savepoint()` a variable was split in two, or a stage was skipped.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A pickle cannot hold a frame, so its line was begun again.
 
 **Fix.** [Images](K4-pickle-is-trusted.md) hold threads and tasks as they are, and `savepoint()` asks for an image.

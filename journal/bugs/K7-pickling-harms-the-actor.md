@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, a reader of a gzipped file lost rows, a library's `__getstate__` cleared its edits, a long chain killed the worker, and a trial's fork kept the actor waiting for a minute.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A pickle runs the user's hooks on living objects, moved a file to learn its position, and recursed as deep as the user's limit allowed.
 
 **Fix.** [An image](K4-pickle-is-trusted.md) runs none of the user's code. Where pickles remain, text that is not read straight from a file is refused untouched, and the pickler keeps to its own limit of recursion.

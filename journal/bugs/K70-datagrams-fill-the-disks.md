@@ -2,6 +2,8 @@
 
 **How it showed.** After 240 MB of datagrams, three copies of its log took 1.3 GB, and it had no checkpoint. Each recovery took longer than the last.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** They are [recorded](K13-async-actor-on-a-socket.md) until the next checkpoint, and no image holds a socket.
 
 **Fix.** Once 16 MB have been received, an image leaves those sockets out (`_worker/overlap/datagrams.py`). A process that comes back in it makes others, with the same numbers, options, addresses and peers.

@@ -2,6 +2,8 @@
 
 **How it showed.** An actor had `weakref.finalize(lease, os.close, number)`. After a restore it dropped the lease, and a file that it had just opened was closed.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** [A pickle now holds such cleanups](K4-pickle-is-trusted.md), but not the descriptor. One that is also in an attribute is noticed, and the actor then has images.
 
 **Fix.** A cleanup that is `os.close`, or a partial of it, is left out (`_worker/checkpoints/cleanups.py`). An actor has no pickle while any other has the number of a descriptor that was opened since it began, in its arguments, its closure or its

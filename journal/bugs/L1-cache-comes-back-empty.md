@@ -2,6 +2,8 @@
 
 **How it showed.** After a node's death an actor had `[]` for five rewards that it had acknowledged, and nothing was said.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A pickle cannot fill such a cache again, and simply left it out.
 
 **Fix.** An actor that can reach one with anything in it has no pickle, and is saved by images.

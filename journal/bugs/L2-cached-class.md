@@ -3,6 +3,8 @@
 A module made a class on first use. The class's ID came from the task that first pickled it, which was another in the re-run's worker. So each call
 that held an instance had another digest, and an actor had 83 rows for 60.
 
+**Found by** the audit of `d39d859`.
+
 **Fix.** That of [R2](R2-calls-applied-twice.md): such a call takes the place of the logged one from its site. The ID stays in the digest, since
 the callee can tell two such classes apart. So the driver is warned, though the answer is right.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** An `every_call` actor was answered without its checkpoint. After its node died, its replay differed.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A checkpoint that did not fit was left out after two seconds, even one that went with a reply and was the only record of
 what the call had read.
 

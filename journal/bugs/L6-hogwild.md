@@ -2,6 +2,8 @@
 
 **How it showed.** After a node's death its replay gave other replies, and it was ended.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A call was preempted inside NumPy after a tenth of a millisecond, so two calls added to one array in an order that was not recorded.
 
 **Fix.** A threaded call keeps its turn for as long as the kernel says that it is computing (`_worker/overlap/activity.py`). After 0.1 s of processor time its preemption is recorded, but it hands over only

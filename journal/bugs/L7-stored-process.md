@@ -2,6 +2,8 @@
 
 **How it showed.** An actor kept one to watch its own memory. Restored from an image, it raised `NoSuchProcess` in every call.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** An image comes back under a new PID, and the library had kept the old one.
 
 **Fix.** The PID of the process that an image was taken of stands for the restored one, in `/proc` and in `os.kill` and its kin, as a recorded PID does.

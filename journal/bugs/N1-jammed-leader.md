@@ -3,6 +3,8 @@
 **How it showed.** With 240 nodes and a busy leader, fifty nodes froze for 20 s. The leader's listen queue filled, none of them could
 rejoin, and some that had never frozen were declared dead.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A dial was given up after 2 s, though TCP had connected, and made again at once. The door answered in order. So once its
 queue was 2 s long, it spent all of its time on callers that had gone.
 

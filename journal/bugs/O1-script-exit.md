@@ -3,6 +3,8 @@
 Its files were not flushed, and its threads and `atexit` handlers never ran, since its result was saved as soon as `exec`
 returned.
 
+**Found by** the audit of `d39d859`.
+
 The interpreter is now really finalised, and C's exit handlers are run. The step is then finished from Rust
 (`crates/python/src/script/mod.rs`), with the status and the last of the output. Until then the script is an actor's call, and is
 recovered as before. Its `sys.excepthook` is called, and `shutdown()` makes `is_initialized()` false.

@@ -3,6 +3,8 @@
 **How it showed.** Of three nodes one was draining, and another died. The first exited with 0, and the third had no majority. Four drains at
 once on four nodes left two gone and two hanging.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A departure ended as soon as the node could not be spared, and `upwell drain` checked that only before it began.
 
 **Fix.** A command and a signal now differ (`node/src/departure.rs`).

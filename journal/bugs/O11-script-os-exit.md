@@ -3,6 +3,8 @@
 Any end but a return or an exception was a worker's crash. In a script, `os._exit` now finishes the step with its status, from any
 thread, and flushes nothing. `os.exec*` runs the program as a child, and finishes with its status. See [O1](O1-script-exit.md).
 
+**Found by** the audit of `d39d859`.
+
 Tests: `tests/bugs/commands/submit_reruns_script_that_exits.py`, and `tests/test_jobs.py`.
 One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`, and now does so by a signal.
 

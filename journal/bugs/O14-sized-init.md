@@ -2,6 +2,8 @@
 
 A size was taken for a wish to have a private node. Now one rule finds the cluster, and only `init("local")` opts out.
 
+**Found by** the audit of `d39d859`.
+
 A program that a submitted script started did the same, and could not import `ray`. The script now has `UPWELL_ADDRESS=auto`, which in
 a worker's child means that worker's node. A worker whose program can import `ray` passes that on by `PYTHONPATH`.
 

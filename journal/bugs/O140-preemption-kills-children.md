@@ -1,8 +1,8 @@
 # O140: Slurm's warning killed a worker's children, and their deaths were saved as results
 
-**Found by** a tester of the operator's tools.
-
 **How it showed.** A lent job was preempted. A task raised `CalledProcessError` for good, another returned half of a command's output, and an actor that talked to its child died in its replay.
+
+**Found by** a tester of the operator's tools.
 
 **Cause.** Slurm sends SIGTERM to every process. Workers outlast it, and their children do not.
 

@@ -1,8 +1,8 @@
 # O141: under Slurm, `sys.exit()` did not end an actor
 
-**Found by** a tester of the operator's tools.
-
 **How it showed.** The method was run four times and raised `CallCrashedError`, and the actor lived on.
+
+**Found by** a tester of the operator's tools.
 
 **Cause.** An exit counts as a crash if the actor has a handler for SIGTERM, since its machine may be going down. Under Slurm every worker has one of the engine's.
 

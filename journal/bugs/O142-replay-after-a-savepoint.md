@@ -1,8 +1,8 @@
 # O142: `upwell replay` could not run a call of an actor that had a savepoint
 
-**Found by** a tester of the operator's tools.
-
 **How it showed.** It ended with "its worker has loaded the wrong modules".
+
+**Found by** a tester of the operator's tools.
 
 **Cause.** The recording had the savepoint, and all the steps since the last checkpoint. A restored image wants the step in which it was taken.
 

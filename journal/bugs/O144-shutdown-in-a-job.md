@@ -1,8 +1,8 @@
 # O144: a submitted script's `shutdown()` left its groups and named actors in the way of its next `init()`
 
-**Found by** a tester of the operator's tools.
-
 **How it showed.** A sweep called `init` and `shutdown` for each run. The second never got its placement group, or raised `ActorAlreadyExistsError`.
+
+**Found by** a tester of the operator's tools.
 
 **Cause.** A submitted script keeps its worker's session, and so is one program throughout.
 

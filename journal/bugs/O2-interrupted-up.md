@@ -2,6 +2,8 @@
 
 The nodes came up all the same, and were used. The next `up` took the cluster for one that nobody knew of, and removed it.
 
+**Found by** the audit of `d39d859`.
+
 Now `up` never removes what an earlier command made. It starts node 1 alone, notes that the cluster is founded, and only then
 starts the rest, so the next `up` can always go on. It clears up after itself only if a node of a cluster that it has just made
 exits, and every node that has a log answers that it has had no work. A first version asked nobody, so an `up` that had been

@@ -2,6 +2,8 @@
 
 **How it showed.** A task logged 50 lines and raised. After the replay that the error suggested, the log had none.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The replay opened the real path with `"w"`, and repeated removals and renames.
 
 **Fix.** What is in the recording is not performed ([F1](F1-changes-made-again.md)). For the rest, `_worker/sandbox.py` makes every mount read-only in a namespace of its own, and

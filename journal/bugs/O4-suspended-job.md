@@ -3,6 +3,8 @@
 A launcher took five minutes without a renewal of the job's notice for the script's end, and removed its node's folder. It counted
 time for which it was itself stopped.
 
+**Found by** the audit of `d39d859`.
+
 The renewals and the limit are gone. A launcher leaves when the notice is withdrawn, or when Slurm ends it. The wait for machines
 to join counts tries, and not time.
 

@@ -2,6 +2,8 @@
 
 A node adopted any folder, changed its mode, and removed what looked like its own drafts and old recordings.
 
+**Found by** the audit of `d39d859`.
+
 Before it changes anything, or makes a key, it now refuses a folder that is not a node's and holds more than a key, a log or
 `lost+found`.
 

@@ -2,6 +2,8 @@
 
 It cancelled down the tree of calls, politely. That passed no task that had ended, stopped no running method, and could be caught.
 
+**Found by** the audit of `d39d859`.
+
 The command now asks every node for the tasks and actors of the job's driver, ends them by force, and repeats until three rounds
 find none. Detached actors stay. A node that ends a worker's actor or unfinished task also kills the descendants in its process
 group.

@@ -3,6 +3,8 @@
 An actor with threads or coroutines, and any task that is not declared, gave an empty picture, and two of those counted as a
 match. They are now listed as `not compared`.
 
+**Found by** the audit of `d39d859`.
+
 Test: `tests/bugs/commands/drill_calls_uncompared_exact.py`. `tests/recovery/test_drill.py` required "exact" of an undeclared
 task, and now requires "not compared".
 

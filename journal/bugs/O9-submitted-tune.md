@@ -3,6 +3,8 @@
 A run of Tune goes by files that its first attempt has changed, so it cannot be replayed, and the replay raised an error on
 purpose.
 
+**Found by** the audit of `d39d859`.
+
 `Tuner.fit` now runs outside the script's history: its calls are on the worker's lease, and its inputs are not recorded. A replay does
 it live, and goes on replaying afterwards. It resumes a run that this job began, which it finds in a file `.upwell-DRIVER` in the run's
 storage. A first version hung, since the old run's placement groups kept their cores. They now have names, by which they are removed.

@@ -2,6 +2,8 @@
 
 A task logged its CPU time and then made a detached store. After its node died, the name led to an empty store, and 50 acknowledged rows were gone.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** At the first difference the history *forked*: the rest was dropped, and every actor made in it was killed. That assumed that nobody
 else could reach them, which is false of a name, and of a handle that was passed on.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With `max_retries=1`, one bad HTTP answer crashed the worker twice, though the server's next answer was good.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Inputs were drawn afresh only after two or three crashes, and each used a retry.
 
 **Fix.** Exact re-runs of code that ended itself cost no retry, so each retry that is paid for has fresh inputs. See [A2](A2-kills-redraw-inputs.md).

@@ -3,6 +3,8 @@
 A task made 60 calls, its node died after 30, and the actor had 90. It was enough to log a CPU time, to walk a set of objects, or to
 make one more call because a cache was cold.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A request was compared only with the next one in the history, and a mismatch dropped all the rest.
 
 **Fix.** `execution/matcher.rs`, and two kinds of difference removed at their source.

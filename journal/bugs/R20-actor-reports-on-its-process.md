@@ -3,6 +3,8 @@
 **How it showed.** A method returned its peak memory, a line of its log with the time in it, its thread's ID, a free port, `id(self)` or `was_current_actor_reconstructed`.
 The replay's reply was different, so the actor was ended for good.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** None of these was recorded.
 
 **Fix.** What is only a reading is recorded: `getrusage`, `os.times`, free disk and their kin (`_worker/inputs/gauges.py`), the time, process and thread in a log's line, the time of an event loop, and `ssl.RAND_bytes`.

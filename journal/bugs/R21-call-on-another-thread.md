@@ -2,6 +2,8 @@
 
 **How it showed.** An actor with `max_concurrency=3` kept a generator for each thread in a `threading.local`. Its replay gave other replies, and it died.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** Any free thread of the pool took the next call.
 
 **Fix.** A call's first turn names its thread, and a replay gives it to that one (`_worker/overlap/threads.py`). New calls keep off the threads that have old ones yet to come.

@@ -2,6 +2,8 @@
 
 **How it showed.** A thread did `asyncio.run` of a coroutine that slept and counted. A replayed call read another count, and the actor was ended.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** Such a loop waits in `select`, which is no synchronisation point. So the thread was preempted once, and ran without turns from then on.
 
 **Fix.** It takes a turn as each of the user's `asyncio.sleep`s ends (`_worker/overlap/own_loops.py`). Not once its loop serves a socket or is given work by another thread, since a replay

@@ -2,6 +2,8 @@
 
 **How it showed.** An actor had a thread that ticked, and five calls that summed 1.5 million numbers each. They took 0.3 s, and their replay 51 s, which looked like a hang.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** A replay traces a strand up to the place where it was preempted. It went into Python for every instruction, and hashed the whole stack at every pass.
 
 **Fix.** A position also has the integers of its innermost frame. Before Python 3.12 those and the offset are compared natively, and only a match is looked at further (`crates/python/src/tracing.rs`).

@@ -3,6 +3,8 @@
 A dict in another order got the first order's list. A child with other `env_vars` got the first child's result. A new PID as a seed got the old
 seed's score, and a recovery rewrote `self.pid` but not the dict that was keyed by it.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A digest left out what was thought not to matter: a dict's order, the environment, and any part of a value that looked like a PID, a host or a node.
 
 **Fix.** A digest covers a dict's order, the `runtime_env`, the namespace, and a group's bundles. `_locations.py` and the rewriting of attributes are gone.

@@ -3,6 +3,8 @@
 **How it showed.** With no fault, tasks that seeded NumPy and then waited drew each other's numbers. A snapshot replaced a task's PyTorch seed.
 Of 10,000 IDs that 2,000 coroutines drew, about 4,100 differed. `from random import seed` did nothing, and nor did a seed inside `unrecorded()`.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Each task, and each of its threads and coroutines, had a state of its own, which was swapped into the one global generator. The swap
 was not atomic with the draw, a thread with no step swapped in another state, and old states were dropped. An imported `seed` was pickled
 as a method of the generator, which was not watched.

@@ -8,6 +8,8 @@
 | 3.10 | A pickled actor's column no longer followed its table | That Python has pandas 2, whose views share memory for good. Tables are parted only where pandas copies on write |
 | 3.13 | `Path.iterdir()` of a missing folder raised only once it was iterated | It raises at once there |
 
+**Found by** those runs of the tests. Who ran them is not recorded.
+
 **Tests.** On 3.10, eleven of `tests/recovery/test_inputs.py` and `test_trust.py`'s `Analyst`. On 3.13, `pathlib` in `tests/test_standard_library.py`. `make test PYTHON=...` in a fresh clone runs them.
 
 From 3.12 on, that test still failed for `datetime` and `sqlite3`, and `tests/recovery/test_state.py` on 3.12.1:

@@ -3,6 +3,8 @@
 A thread that slept ten minutes before stopping a search stopped it at once. A task that slept while its helper started found no helper. One that polled with a
 deadline found that past. A forked child drew new numbers, while the file that it wrote was replayed.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A replay skipped every sleep that had been begun, though threads and children take real time. When a place's record ran out, its clock jumped
 to the present in the middle of the replay. And a child's seed was not recorded.
 

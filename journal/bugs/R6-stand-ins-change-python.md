@@ -8,6 +8,8 @@
 | `inspect.signature(datetime.now)` raised | The stand-in had none | It names the method that it wraps |
 | `create_task(context=` the running one`)` raised | The stand-in entered that context | The branch is kept on the task |
 
+**Found by** the audit of `d39d859`.
+
 **Tests.** In `tests/bugs/reruns`: `clock_compared_with_array.py`, `imap_unordered_is_ordered.py` and `stand_ins_raise_in_plain_code.py`.
 
 **Python's own tests** of the patched modules were then run inside a task: about 11,000, in 65 suites, and those of threads and event loops inside actors too.

@@ -2,6 +2,8 @@
 
 **How it showed.** An actor kept a loop in a thread, and its calls did `run_coroutine_threadsafe(...).result()` for ten coroutines each. Of twenty such actors, two died in their replays if those only slept, and all did if they awaited refs.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** The order of that loop's coroutines is not recorded ([R22](R22-threads-own-loop.md)). In a replay a call's turn came, and it waited for a coroutine that had first ended sooner. That one was waiting for a later turn.
 
 **Fix.** The locks that such a loop takes for its futures are a library's, and once it is given work from outside it gives its turn up at each round (`_worker/overlap/own_loops.py`).

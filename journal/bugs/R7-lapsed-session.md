@@ -3,6 +3,8 @@
 **How it showed.** A declared task stepped a declared actor, and their node died. One step of the re-run took 25 s. Another caller was let in,
 and a call that had been answered once got another reply.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The task had been shown replies that were not saved. Only its re-run could give them again, so others were shut out until it had
 caught up, and ten seconds of quiet were taken for proof of that.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `asyncio.run` of 5,000 `to_thread`s took 7 s in a task, and 0.6 s in plain Python. The time grew with the square of the count, for sleeps and timers too.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** Each [recorded wake-up](R22-threads-own-loop.md) says whether the loop had other work, and looked for that through the whole queue, where all the other wake-ups stood.
 
 **Fix.** It looks only at what has been queued since it last did (`_Order._is_busy` in `_worker/inputs/wakeups.py`). The same 5,000 take 0.7 s.

@@ -2,6 +2,8 @@
 
 **How it showed.** A coroutine under `asyncio.run` called `nest_asyncio.apply()`. The first run was right, and its replay never ended.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** That replaces the loop's rounds with its own. A replay [holds wake-ups back](R22-threads-own-loop.md), and lets them go only as one of asyncio's rounds begins.
 
 **Fix.** The record of that run of the loop ends there, and all that is held is let go. From then on the order of its coroutines is not recorded.

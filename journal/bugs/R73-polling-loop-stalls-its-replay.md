@@ -2,6 +2,8 @@
 
 **How it showed.** A call's own loop slept until a thread had set a flag, and then gathered some coroutines. Four such calls took 0.3 s, and their replay 13 s.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** The replay polled less often. It knew that a [wake-up](R22-threads-own-loop.md) was left out only if the same task went on to wait for a later one. Otherwise it waited for each until its patience ran out.
 
 **Fix.** Each is recorded with the place at which it was asked for. Once a replay asks for one, it passes over those before that place that it has not asked for. The same replay takes 0.3 s.

@@ -2,6 +2,8 @@
 
 **How it showed.** A plain actor with no checkpoint ran a loop that used `to_thread`. Now and then its replay was said to have received something else on a socket.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** A thread wakes a loop by sending it a byte. Those were hashed with what the call had received, and how many are read before the loop stops is a matter of timing.
 
 **Fix.** They are left out of the hash (`_worker/inputs/sockets.py`).

@@ -2,6 +2,8 @@
 
 **How it showed.** In `make ordinary`, the actor of `async_dialogues` died because a reply differed. On a crowded machine it did so in 3 runs of 12, at `2c30514` too.
 
+**Found by** a run of `make ordinary`.
+
 **Cause.** A global generator is seeded afresh once a replay has caught up, and that was taken to be when its last turn began. But one turn of an event loop holds many calls. One that had not been answered
 drew first, and was given the new seed. One that had been answered then drew another number.
 

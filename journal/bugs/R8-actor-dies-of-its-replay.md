@@ -12,6 +12,8 @@ After one node's death every call raised `ActorDiedError`, and the acknowledged 
 | Fetched from a server that had since stopped | The replay makes no connection: [F1](F1-changes-made-again.md) | `actor_dies_if_server_has_gone.py` |
 | Read a helper's pipe | The helper is started again and sent the same, and the replay is given the first answers | `actor_reading_pipe_dies.py` |
 
+**Found by** the audit of `d39d859`.
+
 **Cost.** The record of an actor that never rests grows without end, and so does its recovery. It is warned that it cannot be checkpointed. Not measured.
 
 **Found later.** `actor_with_set_of_callbacks_dies.py` failed in 12 runs of 36. The worker's older functions are known by their addresses, and one that was freed left its address to a

@@ -3,6 +3,8 @@
 **How it showed.** A controller gave a future 50 ms and then fell back. Its replay had the result at once, and so took another way. A task that reported progress until an event was set, a thread had ended or a pool's result was ready
 remembered no reports. An actor that polled a pool died in its replay.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** `Future.done` was recorded, but not `result(timeout)`, `Event.wait(timeout)`, `is_set`, `is_alive`, or a pool's `ready` and `get(timeout)`.
 
 **Fix.** Each answer is recorded. A replay that is told that something has happened first waits for it. For an event or a thread it waits [10 s at most](R86-told-of-an-event-that-was-not-set.md).

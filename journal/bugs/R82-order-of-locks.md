@@ -3,6 +3,8 @@
 **How it showed.** Four threads fetched episodes and appended them to a list under a lock. The replay had each result at once, so its list was in the order of the threads. The task returned another batch than it had sent to its buffer.
 So it did with a `SimpleQueue`, a `LifoQueue` or a `PriorityQueue`.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** Of what a task's threads share, only a plain `queue.Queue` was recorded.
 
 **Fix.** From a task's first thread on, the order in which its own code takes locks and puts to a `SimpleQueue` is recorded, and a replay keeps to it (`_worker/inputs/locks.py`). The other two queues are recorded as `Queue` is.

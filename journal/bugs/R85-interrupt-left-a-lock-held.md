@@ -2,6 +2,8 @@
 
 **How it showed.** A task that had started a thread was interrupted by a signal as it looped over `with lock:`. The lock stayed held in 21 tries of 50, and in none in plain Python.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** [R82](R82-order-of-locks.md) put Python code between the taking of a lock and the block that gives it back, and a signal's handler can raise there.
 
 **Fix.** The native call that takes the lock also notes that it has, and the lock is released if anything raises after that (`_worker/inputs/locks.py`).

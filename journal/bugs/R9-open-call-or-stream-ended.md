@@ -2,6 +2,8 @@
 
 A method logged its CPU time to another actor, and its own actor died for good at the next recovery. A generator over a set of objects ended after 30 items of 60, in an error.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Any difference in an actor's replay was fatal, though nobody had seen the state of a call that was still open. A stream was cut off rather than go on with another run's values.
 
 **Fix.** An open call is treated as a task, by [R2](R2-calls-applied-twice.md), which also makes the set's order repeat. A generator's items are like calls to its reader

@@ -3,6 +3,8 @@
 **How it showed.** After a power cut the founder booted first, from an image taken before the others had joined. An actor with 100
 confirmed calls was gone, with no warning.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** That disk says "a council of one", so the founder recovered alone and began epoch 2. Versions and epochs are bare counters.
 Its empty log of epoch 2 then beat the full ones of epoch 1, and after ten such starts its version was the higher too.
 

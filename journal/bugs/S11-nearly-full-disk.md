@@ -2,6 +2,8 @@
 
 **How it showed.** Another program left 100 MB on one of five machines. Tasks of a script elsewhere failed with `OutOfDiskError`.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Any full copy made its shard refuse, and the coordinator knew nothing of room, so it was never replaced.
 
 **Fix.** The view says which disks are full. A node whose disk is full, and mostly of something else, asks to be relieved. While the

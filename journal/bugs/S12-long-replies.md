@@ -2,6 +2,8 @@
 
 **How it showed.** `WorkerCrashedError`, since "a frame of 540614941 bytes is over the limit".
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** An order carried all of its inline arguments in one frame.
 
 **Fix.** The inline values of a reply that has over 1 MB of them go ahead of it in parts of 256 kB, as fast as the client reads them.

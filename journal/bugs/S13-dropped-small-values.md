@@ -2,6 +2,8 @@
 
 **How it showed.** A program filled the disks with 20 kB values and dropped them all. Twenty seconds later a put still raised.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A snapshot was made when the log grew, or when the number of entries had halved. Bytes did not count.
 
 **Fix.** A shard whose tables have changed makes a snapshot as soon as a request has to wait for room, and every five seconds while

@@ -2,6 +2,8 @@
 
 **How it showed.** A byte went bad on each disk, in three different values. After a power cut every shard was `lost`.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A hole might have held any shard's last entries, so it gave up every copy on its node. Each then offered nothing, and
 the coordinator declared the loss. Only a start read the log, so the damage had built up unseen.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `/dev/shm` was emptied, as systemd does when a user logs out. After a later kill, two nodes of three waited for the third.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** The node went on writing to the file that had been removed. So it did if `/dev/shm` had once been full.
 
 **Fix.** It looks once a second, and makes the file again.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two clusters with the same key and node IDs were used in turn on one machine. The one with a single node did not start again.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** It found the other founder's watermarks, and so waited to hear from [that one's contacts](S1-old-founder-disk.md).
 
 **Fix.** The contacts count only for the cluster that they are of, and only if the disk has been found short of its watermarks.

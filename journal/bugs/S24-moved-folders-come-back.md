@@ -4,6 +4,8 @@
 started their nodes again. They went on without the third, and an actor with 100 confirmed calls was gone. One such folder does no harm, as the others
 know of the later view.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** [Watermarks](S6-machine-never-returns.md) know only of the lives on their own machine. Those two were as old as their folders.
 
 **Still open.** `cluster/moved_folders_come_back_old.py`. Take a run in which nothing is moved: two nodes are killed, the third machine is lost, and the two are

@@ -2,6 +2,8 @@
 
 **How it showed.** On disks with 200 MB free, two calls each drew 60 MB from `os.urandom`. All three nodes stopped with `No space left on device`.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** Values, submissions and checkpoints were held to the room that there is. What a step had read was not.
 
 **Fix.** A piece of inputs that would take the reserve waits for room, and the driver is told why.

@@ -3,6 +3,8 @@
 **How it showed.** One bit flipped in `coordinator/cluster`, and the founder was started as it first had been. It founded a cluster on top
 of its old log, with the same key and address, and one named actor answered in both.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A damaged file counted as none, and a node with none founded.
 
 **Fix.** A node founds only if it has no log, no blobs and no coordinator's file. One whose file is unreadable says so and waits: the leader

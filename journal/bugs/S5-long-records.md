@@ -2,6 +2,8 @@
 
 **How it showed.** No result came, and nothing else on that node was saved again.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** All the results were inline in one record, and an entry ended only between records. So one message had 300 MB, more than a
 connection may queue. It was dropped and sent again for ever.
 

@@ -3,6 +3,8 @@
 **How it showed.** Four machines of five came back with their own disks, and nothing was answered. With seven, each shard that had a copy
 on the missing one waited for ever, and `upwell forget` was refused.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A council's recovery needed every voter, and a shard needed an offer from each of its last copies. Both were there to outvote
 old disks, and no node knew whether its own was one.
 

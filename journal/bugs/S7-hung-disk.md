@@ -3,6 +3,8 @@
 **How it showed.** A device stopped finishing writes, and its node lived. If that was the leader, nothing was saved anywhere. On any
 other node, the actors never answered again.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Writes are off the loop and had no deadline, so heartbeats went on. A primary never evicts itself, and a leader that cannot
 sync keeps its office.
 

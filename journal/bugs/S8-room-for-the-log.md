@@ -3,6 +3,8 @@
 **How it showed.** Nodes exited with "No space left on device", at every start: after many 20 kB puts, after a power cut with less room
 than the log had, and once blobs had used up the inodes.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A snapshot writes all that is live before anything old is removed, and so did every start, but the reserve was a fixed size.
 Inodes were not counted.
 

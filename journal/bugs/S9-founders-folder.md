@@ -3,6 +3,8 @@
 **How it showed.** Three nodes ran without `--dir`. After a power cut the founder was given `--join`, as the documents say. It made an empty
 folder and a new ID, and the cluster never returned.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The usual folder was `HOST-PORT` for a founder, and `HOST-PORT-FINGERPRINT` for a node that joins.
 
 **Fix.** A node that joins first looks for a folder of this machine's that belongs to the cluster and is not in use. If it has chosen its

@@ -2,6 +2,8 @@
 
 **How it showed.** After a power cut an actor counted 300 rows in its `np.memmap`, and they were zeros. Another, with a log open, never answered again.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Nothing synced a file that an actor had written, and the calls that would have written it again were dropped.
 
 **Fix.** A pickle syncs each open file and map as it meets it, and an image's writer does the same. The files that Python code has opened for writing since the last checkpoint,

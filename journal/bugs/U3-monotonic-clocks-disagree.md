@@ -2,6 +2,8 @@
 
 An actor that had moved to a machine with another uptime timed out every `asyncio.timeout_at` at once. After a reboot, an actor took every new task's stamp for a day old.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A recovered job added an offset of its own, which neither the standard library nor a new job had.
 
 **Fix.** The charter has the founder's boot, and every reader in every worker counts from that. A machine with the same boot adds nothing. Another adds the difference between

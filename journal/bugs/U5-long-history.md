@@ -2,6 +2,8 @@
 
 **How it showed.** A task had read 600 files of 1 MB. When its node died, healthy nodes stalled for seconds and were declared dead in turn.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The contents were in its history, which moves as one letter.
 
 **Fix.** They are in the object store ([F8](F8-files-in-memory.md)), so the letter names them and carries none.

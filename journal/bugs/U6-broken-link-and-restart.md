@@ -2,6 +2,8 @@
 
 **How it showed.** Two nodes could not reach each other, and the third restarted. Nothing was answered again.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** The two that had seats could elect nobody, yet counted as a majority, so no recovery began.
 
 **Fix.** That of [A3](A3-four-of-five.md). All three are stranded, and the one that reaches both others convenes and then leads.

@@ -2,6 +2,8 @@
 
 **How it showed.** Eight tasks submitted jobs with 30 kB of arguments, which all waited. The node passed 2 GB, and went on.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** A producer is slowed at 1 GiB but never stopped, since its backlog may be waiting for it. Each still added 4 MiB a second.
 
 **Fix.** Once the backlog is a quarter of that, the node says so when it is asked for room, and the producer makes blobs of arguments of

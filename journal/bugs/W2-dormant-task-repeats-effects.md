@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, tasks of a deep chain that had appended a line by native code appended it twice. So did those that had sent a datagram or a signal.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** The fix of [C5](C5-one-task-to-a-process.md) replays a blocked task, and its worker agreed to that unless it knew of a reason not to. Any program with over 256 blocked tasks on a node met it.
 
 **Fix.** Dormancy is now the last resort. The node's offers are dropped until memory or a limit runs short, or there are 2,048 workers (`runtime/src/sessions/crowding.rs`).

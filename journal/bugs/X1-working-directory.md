@@ -3,6 +3,8 @@
 Another user's `/tmp/upwell.py` ran as whoever typed a command in `/tmp`, and a worker imported from its driver's directory even
 if the driver did not. Every helper process was started by `python -m`, which puts that directory first on the path.
 
+**Found by** the audit of `d39d859`.
+
 Now each is started by the path of `_launch.py`, which drops the first entry. A worker has its driver's path and the
 installation's, and no more. A private node names its own socket, so the name is on no command line before it is bound, and
 `upwell replay` passes over a stranger who connects first.

@@ -3,6 +3,8 @@
 A key that another user had planted opened the cluster, and a link called `id.draft` had the node overwrite any file of its
 user's. Only `upwell up` looked at who owned a folder.
 
+**Found by** the audit of `d39d859`.
+
 `upwell_link::private` now opens every key and folder. It refuses one whose descriptor belongs to neither this user nor root, a
 folder with an entry of another user's, and a path that leads through anything which another user owns in a folder that all may
 write to. The path is checked before anything is made. At first it missed another user's link in a folder that only a group may

@@ -3,6 +3,8 @@
 Another user who made `upwell-ray-UID` could read a Tune run's files, and one who made `upwell-packages-UID` or
 `upwell-failures-UID` stopped every `working_dir`, or all recordings.
 
+**Found by** the audit of `d39d859`.
+
 `private::scratch` now chooses these folders. If the usual name is not this user's own folder, the place is under `~/.upwell`.
 Either is opened as a node's folder is ([X2](X2-strangers-key.md)). The usual place stays in the temporary folder, since a home
 folder is often shared between machines, slow, or small.

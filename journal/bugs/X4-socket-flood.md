@@ -3,6 +3,8 @@
 The node's loop accepted until nobody was waiting, which under a flood never came. It was then made to accept 64 in a turn, but one stranger's process
 still cut a driver's calls to a fifth. Now a thread of its own accepts, and hands the loop only the user's own connections.
 
+**Found by** the audit of `d39d859`.
+
 A socket file in a private folder would have the kernel turn strangers away. It was not used, since the abstract name is also what
 keeps a client from taking a node in another network namespace for its own.
 

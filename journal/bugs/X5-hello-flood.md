@@ -2,6 +2,8 @@
 
 **How it showed.** Two processes sent one recorded hello over and over. A second node had not joined after 20 s.
 
+**Found by** the audit of `d39d859`.
+
 **Cause.** Each hello cost the door a key exchange and a signature, and it accepted nothing until all were served. See also
 [N1](N1-jammed-leader.md).
 

@@ -2,6 +2,8 @@
 
 Each request took a thread and a session on the node's loop, and under a flood real probes were pushed out or dropped.
 
+**Found by** the audit of `d39d859`.
+
 The kernel now holds a connection until its first bytes, and the accepting thread answers `/healthz` and `/readyz` itself. All
 probes within 50 ms share one answer of the node's.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A task drew a key under `unrecorded`, had OpenSSL draw a nonce, and made a call. The key was then on three disks.
 
+**Found by** somebody who is not recorded, during the work on these fixes.
+
 **Cause.** The nonce was [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed), and a savepoint has all of a worker's memory.
 
 **Fix.** A task or a script that has used `unrecorded` is not saved for noise. An actor still is, and so is a task that has worked for ten seconds, as [the documents](../../docs/inputs.md#secrets-reach-the-clusters-disks) say.
