@@ -194,6 +194,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K140](bugs/K140-own-shared-memory.md): an actor that had made a segment of shared memory died in its recovery. **Still open, in whole or in part.**
 - [K141](bugs/K141-drain-left-calls-to-replay.md): a drain left an idle actor's calls to be replayed, so a rolling update killed it.
 - [K149](bugs/K149-pickle-forgets-local-files.md): an actor whose snapshots were refused for its local files turned to pickles, which lack them too. **Still open, in whole or in part.**
+- [K270](bugs/K270-pending-future-in-a-pickle.md): a pending `ref.future()` in a pickle was never completed.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.

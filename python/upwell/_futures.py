@@ -25,6 +25,8 @@ if TYPE_CHECKING:
 
     from upwell._native import Branch, Incoming, Session
 
+    Unsettled = tuple[Future[Any], Callable[[Incoming], Any], ObjectRef[Any]]
+
 T = TypeVar("T")
 
 _IDLE_LIFE_S = 1.0
@@ -47,6 +49,18 @@ def awaitable_of(ref: ObjectRef[T]) -> asyncio.Future[T]:
 
 def are_any_awaited() -> bool:
     return any(resolver.is_busy() for resolver in list(_resolvers.values()))
+
+
+def unsettled() -> list[Unsettled]:
+    """For an actor's pickle, which would otherwise hold futures that nothing completes."""
+    every = [each for resolver in list(_resolvers.values()) for each in list(resolver.unsettled.values())]
+    return [each for each in every if each[0]._state == "PENDING"]  # `done` would be recorded.
+
+
+def resume(futures: list[Unsettled]) -> None:
+    for future, convert, ref in futures:
+        future._condition = SureCondition()
+        _resolver_of(attached().session).resume(future, convert, ref)
 
 
 def is_resolvers_rest(frame: FrameType) -> bool:
@@ -76,25 +90,38 @@ class _Resolver:
         self._caller = process.engine.Caller(session)
         self._changed = SureCondition()
         self._open: dict[int, Callable[[Incoming | BaseException], None]] = {}
+        self.unsettled: dict[int, Unsettled] = {}
+        """By the future's address."""
         self._starter: int | None = None
         """While there is a thread to serve, the one that started it."""
 
     def begin(self, ref: ObjectRef[Any], convert: Callable[[Incoming], T]) -> Future[T]:
         future: Future[T] = Future()
         future._condition = SureCondition()
-        settle: Callable[[Any], None] = functools.partial(_settle, future, convert, ref)
+        settle: Callable[[Any], None] = functools.partial(self._settle, future, convert, ref)
         # An actor whose calls overlap records the order of its turns instead.
         if not (process.actor and process.actor.overlap) and (branch := Recorder.start_branch(_FUTURE, False)):
             future.upwell_rank = branch.id  # type: ignore[attr-defined]
             sequence = _Sequence.of(branch)
             sequence.begun.add(branch.id)
             settle = functools.partial(sequence.arrive, branch.id, settle)
+        self._await((future, convert, ref), settle)
+        return future
+
+    def resume(self, *each: Any) -> None:
+        self._await(each, functools.partial(self._settle, *each))
+
+    def _settle(self, future: Future[T], convert: Callable[[Incoming], T], ref: ObjectRef[Any], payload: Any) -> None:
+        _settle(future, convert, ref, payload)
+        self.unsettled.pop(id(future), None)
+
+    def _await(self, each: Unsettled, settle: Callable[[Any], None]) -> None:
         with self._changed:
-            self._open[self._caller.begin_get(ref)] = settle
+            self._open[self._caller.begin_get(each[2])] = settle
+            self.unsettled[id(each[0])] = each
             self._changed.notify()
             if self._starter is None:
                 self._starter = _thread.start_new_thread(self._start, ())
-        return future
 
     def is_busy(self) -> bool:
         return bool(self._open)

@@ -12,6 +12,7 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any
 
+from upwell import _futures
 from upwell._as_ray import has_own_recovery
 from upwell._extras import is_async
 from upwell._interface import ActorSettings, decode, description_of, method_of
@@ -338,7 +339,8 @@ class HostedActor:
             raise RuntimeError("it has threads, or calls that overlap")
         rest = self.background and self.background.at_rest(self._instance)
         maps.overlapping.end_views()
-        saved = self.checkpointer.save((_Settings(self.settings), checkpoints.state_of(self._instance), rest, midway))
+        futures, state = _futures.unsettled(), checkpoints.state_of(self._instance)
+        saved = self.checkpointer.save((_Settings(self.settings), state, rest, midway, futures))
         with unrecorded():
             made.sync(made.unsynced())
         return saved
@@ -372,10 +374,11 @@ class HostedActor:
 
     def restore(self, checkpoint: Incoming) -> None:
         self.inputs.note_checkpoint(forwarded(checkpoint))
-        _, state, rest, self.midway = self.checkpointer.load(checkpoint)
+        _, state, rest, self.midway, futures = self.checkpointer.load(checkpoint)
         self._instance = checkpoints.revive(self.cls, state)
         if rest:
             self.get_background().restore(rest)
+        _futures.resume(futures)
         self.look_for_shared_files()
         self.inputs.note_size(0 if self.uses_pickles() else _IMAGE_BYTES)
         self._watch_replies()
