@@ -136,6 +136,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F123](bugs/F123-thread-of-a-library-wrote-again.md): what a library's thread had written for an actor's calls was written again. **Still open, in whole or in part.**
 - [F124](bugs/F124-map-on-a-lost-disk.md): an actor died for good if its memory map was on its machine's own disk. **Still open, in whole or in part.**
 - [F125](bugs/F125-reboot-empties-temporary-folder.md): a replay did not make its files again in a temporary folder that a reboot had emptied. **Still open, in whole or in part.**
+- [F250](bugs/F250-staging-folder-is-renamed.md): a restored task missed the staging folder that it had renamed.
+- [F251](bugs/F251-replay-wrote-back-a-stale-table.md): a replay wrote back a stale table by Polars.
+- [F252](bugs/F252-subclass-of-a-raw-file-broke-commands.md): a subclass of `io.FileIO` made every later command raise.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.

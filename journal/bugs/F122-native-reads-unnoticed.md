@@ -7,7 +7,7 @@
 **Cause.** A native read was known only by the kernel's count of the bytes that the call's thread had read. That count was dropped whole if the call had imported anything. And Polars maps a file, or reads it in threads of its own.
 
 **Fix.** Only what is read during an import is left out (`_worker/inputs/importing.py`). To open a file for reading, in native code and in any thread, also gives a plain actor's reply a checkpoint (`crates/python/src/noise/reads.rs`).
-The system's folders and a package's own files do not count. Polars's `read_` functions are now among those whose files are recorded, in tasks too.
+The system's folders and a package's own files do not count. To record Polars's `read_` functions too [was taken out again](F251-replay-wrote-back-a-stale-table.md).
 
 **Test.** `tests/bugs/files/native_read_goes_unnoticed.py`.
 

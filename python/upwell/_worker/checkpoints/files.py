@@ -48,7 +48,7 @@ def reduce_binary(file: Any) -> tuple[Any, ...]:
         return _buffered, (type(file), file.raw, file.tell() if file.seekable() else None)
     if file.closed:
         return _closed, (file.name, file.mode)
-    saved, descriptor = _leave_copy(file), io.FileIO.fileno(file)
+    saved, descriptor = _leave_copy(file), handles.real_fileno(file)
     status, link = os.fstat(descriptor), f"/proc/self/fd/{descriptor}"
     path, flags = os.readlink(link), fcntl.fcntl(descriptor, fcntl.F_GETFL) & _KEPT_FLAGS
     if not stat.S_ISREG(status.st_mode) and path != os.devnull:

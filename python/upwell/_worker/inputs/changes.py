@@ -248,6 +248,7 @@ class _Change:
         """What the lost attempt's call returned, or was about to."""
         if intent.is_empty:
             return self._act(existing_data_behavior="overwrite_or_ignore")
+        self._drop_folder_if_moved(intent)
         is_gone = self._removed is not None and not disks.exists(self._removed)
         is_made = disks.exists(self._path) and (is_gone or self._is_exclusive)
         if not intent.is_possible or not (is_made or (is_gone and not self._is_move)):
@@ -263,6 +264,16 @@ class _Change:
             return os.path.join(target, os.path.basename(os.fspath(source).rstrip(os.sep)))
         is_method = self._act.func.__module__.startswith("pathlib")
         return target if self._name == "move" else type(source)(target) if is_method else None
+
+    def _drop_folder_if_moved(self, intent: _Intent) -> None:
+        """The replay made it again since it had gone, and perhaps only in part. The lost attempt's is in its place."""
+        if not (self._is_move and (source := self._removed) and disks.is_remade(source)):
+            return
+        with unrecorded(), contextlib.suppress(OSError):
+            name = os.path.basename(source.rstrip(os.sep))
+            target = os.path.join(self._path, name) if intent.is_into_folder else self._path
+            if os.path.isdir(source) and os.listdir(target) and os.stat(source).st_dev == os.stat(target).st_dev:
+                shutil.rmtree(source)
 
     def _make_if_lost(self, disk: disks.Disk) -> None:
         with unrecorded(), contextlib.suppress(OSError):

@@ -124,7 +124,7 @@ class _Watch:
                 if isinstance(file, _Pipe):
                     continue
                 raw = getattr(buffered := getattr(file, "buffer", file), "raw", buffered)
-                descriptor = raw if isinstance(raw, int) else io.FileIO.fileno(raw)
+                descriptor = raw if isinstance(raw, int) else handles.real_fileno(raw)
                 if descriptor > 2 and handles.is_regular(descriptor):
                     yield stream, descriptor
 

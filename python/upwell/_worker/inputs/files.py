@@ -150,7 +150,7 @@ def _open_raw(raw: io.FileIO, /, *args: Any, **keywords: Any) -> None:
     if given.get("opener") is None and len(args) <= len(_RAW_ARGUMENTS):
         args, keywords = args[:3], keywords | {"opener": functools.partial(open_descriptor, *asker)}
     _real_init(raw, *args, **keywords)
-    if (handle := handles.find(io.FileIO.fileno(raw))) and not handle.has_object:
+    if (handle := handles.find(handles.real_fileno(raw))) and not handle.has_object:
         raw_files.bind_methods() if is_plain else raw_files.bind_inherited_methods()
         handle.serve(raw)
 

@@ -40,6 +40,8 @@ after the last, and the file's size before that."""
 _OTHER_USES = 5
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _DESCRIPTORS = "/proc/self/fd"
+real_fileno = io.FileIO.fileno
+"""For the engine's own use. The class's may come to be recorded."""
 SUBCLASS_USES = "_upwell_uses"
 """An attribute with the handle's methods, for an object whose class may have its own under their names."""
 

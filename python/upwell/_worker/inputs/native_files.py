@@ -24,7 +24,6 @@ _READERS = {
     "pyarrow.parquet": "read_table read_metadata read_schema",
     "pyarrow.parquet:ParquetFile": "__init__",
     "pyarrow.feather": "read_table read_feather",
-    "polars": "read_avro read_csv read_ipc read_ipc_stream read_json read_ndjson read_parquet",
     "mujoco:MjModel": "from_xml_path from_binary_path",
 }
 

@@ -82,7 +82,7 @@ class _Inherited(_Method):
         super().__init__(name)
 
         def method(raw: Any, /, *args: Any) -> Any:
-            use = raw.__dict__.get(SUBCLASS_USES, {}).get(name)
+            use = getattr(raw, "__dict__", {}).get(SUBCLASS_USES, {}).get(name)
             return use(*args) if use else self._real(raw, *args)
 
         self._method = method

@@ -19,7 +19,7 @@ from typing import Any
 
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import questions, raw_files
+from upwell._worker.inputs import handles, questions, raw_files
 
 _QUESTIONS = {
     "multiprocessing.connection:Connection": "_recv_bytes _poll",
@@ -75,7 +75,7 @@ def _watch() -> None:
     questions.replace_all({"selectors:_BaseSelectorImpl": "register"}, _registering)
     questions.replace_all({"multiprocessing.synchronize:Event": "is_set wait"}, _looking)
     when_imported("multiprocessing.synchronize", _watch_semaphores)
-    raw_files.before_read(lambda raw: None if raw.closed else _note_read(io.FileIO.fileno(raw)))
+    raw_files.before_read(lambda raw: None if raw.closed else _note_read(handles.real_fileno(raw)))
 
 
 def _asking(real: Any, _name: str) -> Any:

@@ -91,17 +91,15 @@ class Candidates:
             if (is_removed or would_be_made) and _put_back(place, copy) and is_removed:
                 disks.remade()[copy.path] = ""  # So the replay changes it again as the log says, and then removes it.
 
-    def note_removal(self, path: str, *, is_move: bool) -> str | None:
+    def note_removal(self, path: str) -> str | None:
         """Ahead of it. Returns its real path if a savepoint should come first, since no copy would make up for it."""
         if not (branch := Recorder.branch()):
             return None
         with unrecorded():
             place = _place_of(path)
-            # A copy of a folder may be partial, and a move that had only been begun would be made again from that.
-            is_covered = not (is_move and os.path.isdir(place))
         if _recall_removal(place) or branch.step != self._step:
             return None
-        copied = {each for each in self._copied.copy() if is_covered and _is_within(each, place)}
+        copied = {each for each in self._copied.copy() if _is_within(each, place)}
         if copied:
             branches.run_as(branch.sibling(_REMOVALS), record, site_of(place), None)
         native = {each for each in self._native.copy() if _is_within(each, place)}

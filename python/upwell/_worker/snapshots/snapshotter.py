@@ -197,11 +197,11 @@ class Snapshotter:
         return bool(run and is_small and self._take_at_once(run))
 
     def _take_before_removal(self, path: str, is_move: bool) -> None:
-        self._take_before_scratch_goes(path, is_move)
+        self._take_before_scratch_goes(path)
         self._take_before_map_goes(path, is_move)
 
-    def _take_before_scratch_goes(self, path: str, is_move: bool) -> None:
-        if doomed := self._scratch.note_removal(path, is_move=is_move):
+    def _take_before_scratch_goes(self, path: str) -> None:
+        if doomed := self._scratch.note_removal(path):
             self._scratch.doomed = doomed
             try:
                 self._take_for_noise()
