@@ -21,6 +21,9 @@
 The test is `admitted/inputs_wait_for_room_for_ever.py`. The cost: a disk that is full for longer fails steps that would have ended once it had room, and an async or
 threaded actor's other new calls fail with the one that read too much.
 
+While they were open, that test and [L5's for a constructor](L5-skipped-checkpoint.md) asked for the error within 8 s, which a wait of ten cannot meet. That one now allows 18 s for both its errors.
+This one allows 30 s for each, and failed 2 runs of 8 with 25 s for all. Its errors came after 11 to 17 s in 13 runs of 14, and in one the last three took 25.5 s (*measured* on a busy machine). Why was not found.
+
 An actor whose own history has filled the disks has no room for the checkpoint that would free it. Its calls that read much go on raising until room is made, or it is killed.
 We tried keeping room for a checkpoint, and ordering one ahead of the next call. That cured the first such stall of an actor and not its second, and was taken out.
 

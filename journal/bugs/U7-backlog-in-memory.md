@@ -32,4 +32,5 @@ The first test asked that 67,000 more jobs be accepted in 5 MB, which only jobs 
 The test of the bound asks that the node grow by no more than that once it has stopped its producers, that it fit its memory, and that every result come.
 
 **Still open.** A backlog that waits for its producer, and that takes more than about two fifths of the memory, waits for ever, and says so (`durability/backlog_waits_for_its_producer.py`).
+That program first had 20,000 calls, and was given 60,000 to fail every time. The first still waits, in 4 runs of 15, and is kept as `durability/short_backlog_waits_for_its_producer.py`.
 Jobs on disk would move that limit to the size of the disk. They would need the tables there, and the log, which every copy keeps in memory. That was not tried.

@@ -12,6 +12,12 @@ def answer(refs, timeout=30):
         return type(getattr(error, "cause", None) or error).__name__
 
 
+def answers(refs, timeout):
+    """Each one's answer, with one limit for them all."""
+    deadline = time.monotonic() + timeout
+    return [answer(ref, max(deadline - time.monotonic(), 0.1)) for ref in refs]
+
+
 def wait_until(condition, timeout=60):
     deadline = time.monotonic() + timeout
     while not condition():

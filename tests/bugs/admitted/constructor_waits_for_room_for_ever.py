@@ -31,7 +31,7 @@ def main():
     start()
     recorder = Recorder.remote()
     before = get(recorder.read.remote(4))
-    errors = list(map(answer, [Camera.remote(60_000_000).read.remote(), recorder.read.remote(60_000_000)]))
+    errors = answers([Camera.remote(60_000_000).read.remote(), recorder.read.remote(60_000_000)], 18)
     after = answer(recorder.read.remote(4))[:-1]
     subprocess.run(["umount", "--lazy", DIR], check=True)
     return differs((errors, after), (["OutOfDiskError"] * 2, before))
