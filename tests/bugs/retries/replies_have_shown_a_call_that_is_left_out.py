@@ -1,20 +1,18 @@
 # Bug R114: open.
-"""An async actor's call has no retries, and its worker is killed after another reply has shown what it did. The
+"""A threaded actor's call has no retries. Its worker is killed after another reply has shown what it did. The
 actor goes on without that call, and gives one number twice. It should give the next."""
-
-import asyncio
 
 from harness import *
 
 
-@ray.remote(max_restarts=-1, max_task_retries=0)
+@ray.remote(max_restarts=-1, max_task_retries=0, max_concurrency=2)
 class Server:
     requests = 0
 
-    async def handle(self, seconds=0):
+    def handle(self, seconds=0):
         self.requests += 1
         number = self.requests
-        await asyncio.sleep(seconds)
+        time.sleep(seconds)
         return number, os.getpid()
 
 
@@ -23,6 +21,7 @@ def numbers_around_a_lost_call():
     server = Server.remote()
     get(server.handle.remote())
     slow = server.handle.remote(1 if CONTROL else 30)
+    time.sleep(0.2)  # For its thread to count it.
     before, pid = get(server.handle.remote())
     if not CONTROL:
         os.kill(pid, signal.SIGKILL)
