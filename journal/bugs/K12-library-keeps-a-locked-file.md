@@ -46,7 +46,8 @@ A step now keeps an *undo log* for a file that its native code opens for reading
 first overwritten are saved among the step's inputs. The next attempt applies them backwards before it begins (`_worker/snapshots/undo.py`), if a claim shows that nobody else has written. A file of up to 64 MB is first copied aside.
 
 An undo would lose rows if the next attempt then left them out. So a step gives up its logs, and is as it was before, once it does anything that could tell it to: its native code writes another file, maps one or sends a message,
-or a task uses `unrecorded`. It also does when it makes a call or yields an item after closing the file, since that may be read, and when Python code changes the file.
+or a task uses `unrecorded`. It also does when it makes a call or yields an item [after a write](K254-undo-took-back-what-was-told.md), and when Python code changes the file.
+And it does once it [reads another file natively, removes one or runs a command](K253-undo-erased-rows.md).
 
 The tests are `first_writes_to_a_locked_file_are_undone.py` and `unanswered_call_writes_a_large_file_twice.py`. By hand, h5py and DuckDB were exact through 56 kills at random moments: in tasks, constructors and first calls,
 with the file kept open or opened each time, and with files of over 64 MB. Six tasks that shared one file through a node's death lost no row.

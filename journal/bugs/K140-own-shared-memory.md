@@ -10,7 +10,7 @@
 
 **Test.** `commands/own_shared_memory_is_gone.py`.
 
-**Cost.** Each reply copies the segment (not measured). What another process has written there since the last reply is lost in a recovery.
+**Cost.** Each reply copies the segment (not measured). What another process has written there since the last reply is lost in a recovery, [if the segment has gone](K255-restore-overwrote-shared-memory.md).
 
 **Still open.** Segments of over 32 MB in all, or over 64 of them, are still saved by their names (`commands/large_shared_memory_is_gone.py`). The same code would save them, but by a copy of all for each reply, which could fill the disks of a program that
 has no failure. So is one that another process has made: a private copy would part the two in silence. To save only the pages that have changed was not tried.

@@ -11,4 +11,4 @@ defaults. It has an image then, or keeps its calls. A number that the cleanup re
 
 **Tests.** `restored_cleanup_closes_anothers_file.py` and `own_cleanup_closes_anothers_file.py`.
 
-**Cost.** A cleanup's number that only happens to be a descriptor's has the same effect.
+**Cost.** A cleanup's number that only happens to be a descriptor's has the same effect, [unless a file object owns that](K256-number-in-a-cleanup.md).

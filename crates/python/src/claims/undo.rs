@@ -10,7 +10,7 @@ use std::ffi::{CStr, c_int};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::{fs, process};
 
@@ -32,6 +32,7 @@ const BLOCK_BYTES: i64 = 64 << 10;
 /// For one file, between two images. A step's tape moves between nodes in one piece.
 const MAX_LOGGED_BYTES: i64 = 24 << 20;
 const MAX_FILES: usize = 64;
+const MAX_SOURCES: usize = 8;
 const NO_TENURE: i64 = 0;
 
 /// The lock of each is held while it waits for a save, and that of the list is not.
@@ -44,6 +45,8 @@ static IS_STOPPED: AtomicBool = AtomicBool::new(false);
 static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
 /// The step whose last save said that it has a marker. These saves leave that as it is.
 static MARKED: Mutex<Option<TaskId>> = Mutex::new(None);
+/// The inodes of the files that have been read unrecorded since the last reply. The last place stands for all that found no room.
+static SOURCES: [AtomicU64; MAX_SOURCES + 1] = [const { AtomicU64::new(0) }; MAX_SOURCES + 1];
 
 thread_local! {
     /// If this thread's native code has just opened a file to update it: whether that has made the file.
@@ -64,6 +67,7 @@ pub struct Change<'a> {
 
 struct File {
     step: TaskId,
+    inode: u64,
     /// Tells which paths are its parts.
     names: Claim,
     log: Mutex<Option<Log>>,
@@ -173,7 +177,7 @@ fn files() -> Vec<Arc<File>> {
     if logger != 0 && logger == process::id() { with_locked(&FILES, |files| files.clone()) } else { Vec::new() }
 }
 
-fn status_of(descriptor: c_int) -> Option<Stat> {
+pub fn status_of(descriptor: c_int) -> Option<Stat> {
     // SAFETY: it is only asked about.
     (descriptor >= 0).then(|| fstat(unsafe { BorrowedFd::borrow_raw(descriptor) }).ok())?
 }
@@ -195,6 +199,9 @@ fn on_track<T>(step: TaskId, act: impl FnOnce(Recorder) -> Option<T>) -> Option<
 pub fn make_change<T>(change: &Change, call: &dyn Fn() -> T) -> Option<T> {
     let parts_of = |file: &File| file.names.parts_among(&change.paths);
     let file = with_locked(&FILES, |files| files.iter().find(|it| parts_of(it).contains(&true)).cloned())?;
+    if has_other_sources() {
+        handle_lasting_act();
+    }
     let outcome = with_locked(&file.log, |log| {
         let (log, parts) = (log.as_mut().filter(|_| !IS_SUSPENDED.load(Relaxed))?, parts_of(&file));
         IS_LOGGING.set(true);
@@ -210,6 +217,28 @@ pub fn make_change<T>(change: &Change, call: &dyn Fn() -> T) -> Option<T> {
         file.give_up_if(|_| true);
     }
     outcome
+}
+
+/// For a file that is about to be read where nothing records that. It takes no lock, since any thread may be here.
+pub fn note_source(status: Option<Stat>) {
+    if let Some(status) = status.filter(|it| FileType::from_raw_mode(it.st_mode).is_file() && it.st_nlink > 0) {
+        let has_it = |place: &AtomicU64| {
+            place.compare_exchange(0, status.st_ino, Relaxed, Relaxed).map_or_else(|it| it == status.st_ino, |_| true)
+        };
+        if !SOURCES[..MAX_SOURCES].iter().any(has_it) {
+            SOURCES[MAX_SOURCES].store(u64::MAX, Relaxed);
+        }
+    }
+}
+
+pub fn forget_sources() {
+    SOURCES.iter().for_each(|it| it.store(0, Relaxed));
+}
+
+/// What is written may come from one. If that has gone by the next attempt, nothing could write it again.
+fn has_other_sources() -> bool {
+    let mut sources = SOURCES.iter().map(|it| it.load(Relaxed)).filter(|inode| *inode != 0);
+    with_locked(&FILES, |files| sources.any(|inode| files.iter().all(|it| it.inode != inode)))
 }
 
 /// Ahead of anything that native code does which nothing would undo. It may tell the next attempt that rows have been
@@ -252,7 +281,7 @@ fn begin_log(descriptor: c_int, is_flock: bool, is_new: bool) -> Option<()> {
     (!is_left_out && claim.can_be_stored() && files().len() < MAX_FILES).then_some(())?;
     let (first_tenure, parts) = (now_ns(), Default::default());
     let log = Log { claim, descriptor, inode, is_flock, is_new, first_tenure, tenure: None, parts, logged_bytes: 0 };
-    let file = File { step, names: Claim::for_undo(&path), log: Mutex::new(Some(log)) };
+    let file = File { step, inode, names: Claim::for_undo(&path), log: Mutex::new(Some(log)) };
     with_locked(&FILES, |files| files.push(Arc::new(file)));
     LOGGER_PID.store(process::id(), Relaxed);
     watch_changes();
@@ -273,9 +302,14 @@ pub fn handle_writable_map(descriptor: c_int) {
     }
 }
 
-/// Whoever gets a call or an item may read a file that has been closed, also while the step is being run again.
+/// Whoever gets a call or an item may rely on what has been written, which a replay might write differently.
 pub fn handle_output() {
-    files().iter().for_each(|file| file.give_up_if(|log| !log.is_open()));
+    for file in files() {
+        if with_locked(&file.log, |log| log.as_ref().is_some_and(|it| it.tenure.is_some())) {
+            return handle_lasting_act();
+        }
+        file.give_up_if(|log| !log.is_open());
+    }
 }
 
 #[pyclass(frozen, module = "upwell._native")]

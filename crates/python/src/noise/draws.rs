@@ -11,6 +11,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 use pyo3::ffi;
+use rustix::fd::BorrowedFd;
+use rustix::fs::{AtFlags, CWD, statat};
 use upwell_client::footprint;
 
 use super::{acts, former_pids, guard, reads, writes};
@@ -109,6 +111,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         {
             return undo::handle_writable_map(arguments[4] as c_int);
         }
+        Function::Map if !is_ignored() => return undo::note_source(undo::status_of(arguments[4] as c_int)),
         _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
         Function::Send if !is_ignored() => return acts::handle_send(caller),
         Function::Kill => {
@@ -126,8 +129,13 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         Function::OpenStream => Some((arguments[0], flags_of_mode(arguments[1]))),
         _ => None,
     };
-    if let Some((path, flags)) = opened.filter(|_| !is_ignored()) {
-        text_at(path).inspect(|path| reads::note(path, flags));
+    if let Some((path, flags)) = opened.filter(|_| !is_ignored())
+        && let Some(path) = text_at(path).filter(|path| reads::note(path, flags))
+    {
+        let folder = Some(arguments[0] as c_int).filter(|it| matches!(function, Function::OpenAt) && *it >= 0);
+        // SAFETY: it is only asked about, during a call that was given it.
+        let folder = folder.map_or(CWD, |it| unsafe { BorrowedFd::borrow_raw(it) });
+        undo::note_source(statat(folder, path, AtFlags::empty()).ok());
     }
     // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
     let counts = is_steps_doing;

@@ -160,6 +160,7 @@ impl Noise {
     fn take_at_reply() -> bool {
         let is_noisy = Self::take();
         writes::forget();
+        crate::claims::undo::forget_sources();
         is_noisy || COLLECTOR_CALLS.load(Relaxed)
     }
 

@@ -19,7 +19,7 @@ from types import FrameType, FunctionType
 from typing import Any, NoReturn
 
 from upwell._worker.checkpoints import origins
-from upwell._worker.inputs import sites
+from upwell._worker.inputs import handles, sites
 
 _MAX_DEPTH, _MAX_ITEMS = 4, 64
 
@@ -93,9 +93,10 @@ class _Unsavable:
 
 
 def _has_descriptor(value: Any, depth: int = _MAX_DEPTH) -> bool:
-    """Any number that an open one has may be that."""
+    """Any number that an open one has may be that, unless a file object owns it, and so will close it."""
     if type(value) is int:
-        return value > 2 and value not in _engines_descriptors and _is_open(value)
+        is_users = value > 2 and value not in _engines_descriptors and _is_open(value)
+        return is_users and not ((handle := handles.find(value)) and handle.has_object)
     parts: Iterable[Any] = ()
     if type(value) in (tuple, list, set, dict) and len(value) <= _MAX_ITEMS:
         parts = list(value.values() if type(value) is dict else value)

@@ -20,6 +20,7 @@ import weakref
 from typing import Any, NamedTuple, NoReturn
 
 from upwell._native import address_of, digest
+from upwell._process import process
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints import contents, segments
 from upwell._worker.inputs import disks, handles, maps
@@ -250,7 +251,10 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     if mapping.path is None or (mapping.is_writable and not mapping.is_shared):
         return _copied_map, (pickle.PickleBuffer(memory), memory.tell())
     if mapping.is_writable and not mapping.offset and segments.is_saved(mapping.path):
-        return segments.reduce_map(memory, mapping.path)
+        if len(memory) <= maps.MAX_BYTES and process.actor and not process.actor.background:
+            maps.paths.add(mapping.path)  # So the next call's re-run has a view of it.
+        disk, data = disks.disk_of(mapping.path), pickle.PickleBuffer(memory)
+        return _own_segment, (mapping, memory.tell(), disk, data, _fingerprint(memory))
     if not mapping.is_writable:
         with io.FileIO(mapping.path) as file:
             return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))
@@ -259,6 +263,15 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     if is_whole and len(memory) <= maps.MAX_SEARCHED_BYTES and (disk := disks.disk_of(mapping.path)):
         return _local_map, (mapping, memory.tell(), disk, memory[:], _fingerprint(memory))
     return _map, (mapping, len(memory), memory.tell(), _fingerprint(memory))
+
+
+def _own_segment(mapping: Mapping, position: int, disk: disks.Disk, data: Any, fingerprint: bytes | None) -> mmap.mmap:
+    """One that has outlived its maker may have what others have written since, and so is like any writable map."""
+    assert mapping.path is not None
+    with contextlib.suppress(FileNotFoundError):
+        if not disks.is_lost(mapping.path, disk) and segments.adopt(mapping.path, len(data)):
+            return _map(mapping, len(data), position, fingerprint)
+    return segments.make_again(mapping.path, data, position)
 
 
 def _local_map(mapping: Mapping, position: int, disk: disks.Disk, data: bytes, fingerprint: bytes | None) -> mmap.mmap:

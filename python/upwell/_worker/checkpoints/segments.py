@@ -9,7 +9,6 @@ import importlib
 import io
 import mmap
 import os
-import pickle
 from typing import Any
 
 from upwell._worker.imports import when_imported
@@ -56,19 +55,22 @@ def is_saved(path: str) -> bool:
     return path in _made
 
 
-def reduce_map(memory: mmap.mmap, path: str) -> tuple[Any, ...]:
-    return _map, (path, pickle.PickleBuffer(memory), memory.tell())
+def adopt(path: str, size_bytes: int) -> bool:
+    """If it is whole."""
+    if is_whole := not is_trial and os.stat(path).st_size == size_bytes:
+        _made.add(path)
+    return is_whole
 
 
-def _map(path: str, data: Any, position: int) -> mmap.mmap:
-    """If the segment is still there, it may have an unanswered call's writes."""
+def make_again(path: str, data: Any, position: int) -> mmap.mmap:
+    """It has its full size only once it has its contents."""
     shm_open, name = importlib.import_module("_posixshmem").shm_open, f"/{os.path.basename(path)}"
     descriptor = os.memfd_create("trial") if is_trial else shm_open(name, os.O_RDWR | os.O_CREAT, 0o600)
-    with io.FileIO(descriptor, "r+") as file:
-        os.posix_fallocate(file.fileno(), 0, len(data))
+    with io.BufferedRandom(io.FileIO(descriptor, "r+")) as file:
+        file.write(data)
+        file.truncate()
         memory = mmap.mmap(file.fileno(), len(data))
     _made.add(path)
-    memory[:] = data
     memory.seek(position)
     return memory
 
