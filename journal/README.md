@@ -129,7 +129,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F86](bugs/F86-streamed-file-filled-the-disk.md): a task that streamed a file filled the disk, with no failure at all.
 - [F95](bugs/F95-savepoint-loses-scratch-files.md): a savepoint for noise cut a step off from its scratch files. **Still open, in whole or in part.**
 - [F98](bugs/F98-temporary-folder-on-debian.md): on Debian's Python a replay raised as it left a `TemporaryDirectory`.
-- [F100](bugs/F100-half-written-data-set.md): a worker that died while it wrote a partitioned data set left that unreadable.
+- [F100](bugs/F100-half-written-data-set.md): a worker that died while it wrote a partitioned data set left that unreadable. **Still open, in whole or in part.**
 - [F120](bugs/F120-unbuffered-file-crashed-the-worker.md): on Python 3.12 and later, an unbuffered file crashed its worker.
 - [F121](bugs/F121-thawed-append-after-its-save.md): a thawed machine made the append that it had been waiting to make. **Still open, in whole or in part.**
 - [F122](bugs/F122-native-reads-unnoticed.md): a native read went unnoticed beside an import, by a map or in a library's thread.
@@ -139,6 +139,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F250](bugs/F250-staging-folder-is-renamed.md): a restored task missed the staging folder that it had renamed.
 - [F251](bugs/F251-replay-wrote-back-a-stale-table.md): a replay wrote back a stale table by Polars.
 - [F252](bugs/F252-subclass-of-a-raw-file-broke-commands.md): a subclass of `io.FileIO` made every later command raise.
+- [F257](bugs/F257-replay-says-something-else-over-tls.md): a replay that says something else over TLS raises. **Still open, in whole or in part.**
+- [F258](bugs/F258-fixes-that-slow-programs.md): some fixes make programs many times slower, with no failure. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.

@@ -9,9 +9,10 @@ or a torn file made the whole set unreadable. `write_dataset` raised instead, si
 
 **Fix.** The stem of the names is saved before the write, so each attempt writes over the last one's files. So is whether the folder was empty, and if it was, a later attempt does not insist on that (`_worker/inputs/changes.py`).
 
-A writer that is given a stream, a `file_visitor` or a `metadata_collector` is still not recorded, and is like any other native library's ([F13](F13-native-readers.md)). And `write_dataset` to a URI or
-another `filesystem` still raises after such a death, since nothing looks at its folder.
+A writer that is given a stream, a `file_visitor` or a `metadata_collector` is still not recorded, and is like any other native library's ([F13](F13-native-readers.md)).
 
 **Test.** `tests/bugs/files/data_set_is_half_written.py`.
 
 **Cost.** Some forty more bytes in the log for each such write, and one listing of a folder. Not measured.
+
+**Still open.** `write_dataset` to a URI or another `filesystem` still raises after such a death, since nothing looks at its folder (`data_set_by_a_uri_is_half_written.py`). Nothing has been tried for that.

@@ -11,4 +11,4 @@ The system's folders and a package's own files do not count. To record Polars's 
 
 **Test.** `tests/bugs/files/native_read_goes_unnoticed.py`.
 
-**Cost.** Such calls now wait for a checkpoint, as other native reads do. Not measured. Openings are noticed only on x86-64 with glibc. A task, or an actor whose calls overlap, still reads such a file anew ([F13](F13-native-readers.md)).
+**Cost.** Such calls now wait for a checkpoint, as other native reads do. [That can be slow](F258-fixes-that-slow-programs.md). Openings are noticed only on x86-64 with glibc. A task, or an actor whose calls overlap, still reads such a file anew ([F13](F13-native-readers.md)).

@@ -25,7 +25,7 @@ was tried first, and hid from them what their own tasks had written. The test is
 **An actor's own thread** had its writes made again (`thread_counts_in_a_map.py`). Its turns are now stretches too. A thread that took a lock and slept 5 ms in each round then needed 15 ms for one, on a crowded machine.
 
 **So had its own coroutine** (`coroutine_counts_in_a_map.py`). Each time that one goes on is now a stretch too. An actor whose coroutines went on 1,800 times, with one recovery, took 7 to 12 s
-where it had taken 4 to 5, on a crowded machine. Only an actor with a writable map pays that.
+where it had taken 4 to 5, on a crowded machine. Only an actor with a writable map pays that, but [it can be far more](F258-fixes-that-slow-programs.md).
 
 **Large maps.** One of over 32 MB in a task, or 8 MB in a plain actor, has no view: to copy it would make the usual task, which fills its own slice, too slow to use. Up to 1 GB, the log now says which stretches
 were completed, and a replay maps the file privately for those, so their writes are not made again (`task_counts_in_a_huge_map.py`). That costs a sync and a save for each wait.
