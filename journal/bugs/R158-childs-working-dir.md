@@ -6,7 +6,7 @@
 
 **Cause.** The folder's digest was part of what tells one call from another, and the folder is not recorded.
 
-**Fix.** It no longer is, for `py_modules` either. A call that is in the log keeps the files that it had, and a new one has them as they are now. The folder must still be there.
+**Fix.** It no longer is, for `py_modules` either. A call that is in the log keeps the files that it had, and a new one has them as they are now. For a folder that is gone, see [R271](R271-childs-working-dir-is-gone.md).
 
 **Test.** `tests/bugs/extras/childs_working_dir_has_changed.py`.
 

@@ -12,6 +12,7 @@ from typing import Any
 
 from pathspec import GitIgnoreSpec
 
+from upwell._recording import replayed, site_of
 from upwell.exceptions import RuntimeEnvSetupError
 
 _LIMIT_BYTES = 512 << 20
@@ -26,7 +27,7 @@ def path_of(source: Any) -> Path:
     if "://" in text.removeprefix("file://"):
         raise NotImplementedError(f"Upwell does not support remote URIs in runtime_env, such as {text}.")
     path = Path(os.path.abspath(os.path.expanduser(text.removeprefix("file://"))))
-    if not path.exists():
+    if not replayed(site_of("runtime_env", str(path)), path.exists):
         raise ValueError(f"runtime_env names {path}, which must be an existing directory or file, and is not.")
     return path
 

@@ -71,6 +71,10 @@ def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment:
     for stale in [key for key in list(_uploaded) if key[0] != job]:
         _uploaded.pop(stale, None)
     key = job, path, is_module, excludes
+    if key not in _uploaded and not path.exists():
+        # It was there in the run that is being replayed, whose calls keep their files. Any new call is told this.
+        excuse = dumps(f"{path} was gone when the code that names it was run again after a failure.")
+        return Package(digest(excuse).hex(), attachment.session.put_code(excuse))
     if key not in _uploaded:
         archive = dumps(_archives.build(path, is_module, excludes))
         _uploaded[key] = Package(digest(archive).hex(), attachment.session.put_code(archive))

@@ -52,8 +52,10 @@ def folder_of(package: Package, job: str, session: Session, shelf: Path | None =
         folder = (shelf or own_shelf()) / f"{job}-{package.digest}"
         while folder not in _in_use and not _lock(folder):
             (payload,) = session.get([package.archive], None)
+            if isinstance(archive := value_of(payload), str):
+                raise FileNotFoundError(archive)
             _sweep(folder.parent)
-            _unpack(value_of(payload), folder)
+            _unpack(archive, folder)
     except (OSError, zipfile.BadZipFile) as error:
         raise RuntimeEnvSetupError(f"The files of a runtime_env could not be unpacked: {error}") from error
     return str(folder)
