@@ -161,7 +161,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G71](bugs/G71-lent-group-loses-its-other-bundles.md): a group that had given room back lost its other bundles too.
 - [G143](bugs/G143-busy-actor-suspended.md): an actor whose own thread was at work was suspended as idle.
 - [G155](bugs/G155-joblib-in-a-replay.md): an actor that had used joblib with Upwell's backend died in its replay.
-- [G156](bugs/G156-equal-functions-share.md): functions that were defined apart shared what they had captured.
+- [G156](bugs/G156-equal-functions-share.md): functions that were defined apart shared what they had captured. **Still open, in whole or in part.**
 - [G157](bugs/G157-get-if-exists-too-late.md): `get_if_exists` returned an actor that was ending.
 - [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again.
 - [G171](bugs/G171-retried-generator-mixes-runs.md): a generator's retry gave some items twice, and others never.
@@ -285,6 +285,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R154](bugs/R154-clock-taken-for-a-method.md): SQLAlchemy's `Column(default=datetime.now)` raised in every task and actor.
 - [R158](bugs/R158-childs-working-dir.md): a replay made other calls if its child's `working_dir` had changed.
 - [R170](bugs/R170-copy-of-numpys-generator.md): copies of NumPy's global generator all drew the same numbers.
+- [R271](bugs/R271-childs-working-dir-is-gone.md): an actor died in its replay if its child's `working_dir` was gone. **Still open, in whole or in part.**
+- [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work.
+- [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**

@@ -7,8 +7,10 @@
 **Cause.** A worker keeps code by its content, since each process that submits a function stores its own copy.
 
 **Fix.** That content now says which definition it is (`_code.py`). One at the top of an imported module is still the same in every process.
-Two equal ones that a worker has defined, and handed to another process to submit, still count as one there, since a replay must give them the same bytes.
 
 **Test.** `tests/bugs/extras/equal_functions_share_their_captures.py`.
 
 **Cost.** A function that is wrapped by `remote` again and again is unpickled each time, as in Ray. Not measured.
+
+**Still open.** Two equal ones that a worker has defined, and handed to another process to submit, count as one there: `tests/bugs/extras/handed_functions_share_their_captures.py`.
+A replay must give them the same bytes, though a warm worker may have kept one from an earlier task. No fix has been tried.

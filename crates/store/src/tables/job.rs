@@ -481,7 +481,7 @@ impl Step {
         self.events().next().is_some() || !self.inputs.is_empty() || self.is_cut || self.progress != Progress::Open
     }
 
-    pub(super) fn has_submitted(&self) -> bool {
+    pub fn has_submitted(&self) -> bool {
         self.events().any(|event| matches!(event.act, Act::Call(_)))
     }
 

@@ -30,7 +30,9 @@ pub(crate) struct Attempt {
     pub is_pending: bool,
     /// How many submissions, puts, waits and items it has made, new or repeated.
     pub outputs: u64,
-    /// How many its actor's worker had made when it began.
+    /// How many items its stream has, as far as this attempt has got.
+    pub items: u32,
+    /// How many outputs its actor's worker had made when it began.
     pub outputs_before: u64,
     /// It is a bundle of one, so its worker does not say when it begins.
     pub is_unannounced: bool,
@@ -83,6 +85,7 @@ pub(crate) enum Verdict {
 impl Attempt {
     pub fn new(ledger: &Ledger, id: StepId, session: SessionId, now: Time) -> Self {
         let step = ledger.tables().step(id);
+        let savepoint = ledger.tables().job(id.job).and_then(|job| job.savepoint());
         Attempt {
             step: id,
             session,
@@ -94,6 +97,7 @@ impl Attempt {
             spell: Spell::default(),
             is_pending: false,
             outputs: 0,
+            items: savepoint.filter(|(index, _)| *index == id.index).map_or(0, |(_, savepoint)| savepoint.yielded),
             outputs_before: 0,
             is_unannounced: false,
             has_woken: false,

@@ -241,6 +241,9 @@ impl Desk<'_> {
                 }
             }
             Op::Yield(yielded) => {
+                if let Some(attempt) = reader.task.and_then(|task| self.executor.attempts.get_mut(&task)) {
+                    attempt.items = attempt.items.max(yielded.index.saturating_add(1));
+                }
                 if let (By::Step { step, .. }, Some(_)) = (by, reader.task)
                     && let Some(job) =
                         self.ledger.tables().job(step.job).filter(|job| is_news(job, step.index, &yielded))

@@ -1,0 +1,15 @@
+# R272: a cancelled call was rolled back after others had seen it at work
+
+**How it showed.** A plain actor's generator had given three items, and was cancelled. Its node died before it ended, and the actor came back without what those had shown.
+Another call had added to a second actor, and never took that from its own.
+
+**Found by** a tester of the core's promises, and the second case by its author.
+
+**Cause.** A cancelled call that no worker has was taken not to have begun.
+
+**Fix.** If it has made a call, given an item or had a savepoint, it is run again. Its worker hears of the cancellation once it has begun and has repeated its items (`is_owed`).
+One that has crashed twice in a row is still skipped, so that a cancellation can end that.
+
+**Test.** `tests/bugs/extras/cancelled_call_had_been_seen_at_work.py`.
+
+**Cost.** After such a failure its error waits for the actor to come back, and for the call to end.
