@@ -11,7 +11,9 @@ use std::{ffi::CStr, ptr};
 
 use pyo3::prelude::*;
 use rustix::fs::{Mode, OFlags, RawDir};
-use rustix::process::{Signal, WaitId, WaitIdOptions, getpid, kill_process, waitid};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, getpid, kill_process, waitid};
+
+const PEEK: WaitIdOptions = WaitIdOptions::EXITED.union(WaitIdOptions::NOHANG).union(WaitIdOptions::NOWAIT);
 
 /// Takes the place of the interpreter's handler, which only the main thread runs, and perhaps much later.
 #[pyfunction]
@@ -33,22 +35,20 @@ pub fn trap_termination() {
 
 #[pyfunction]
 pub fn die_with_children() {
-    let has_children =
-        waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok();
-    if has_children && all_children_ignore_it() != Some(true) {
+    let has_children = waitid(WaitId::All, PEEK).is_ok();
+    if has_children && spares_all_children() != Some(true) {
         _ = kill_process(getpid(), Signal::KILL);
     }
 }
 
-/// As `multiprocessing`'s resource tracker does.
-fn all_children_ignore_it() -> Option<bool> {
+fn spares_all_children() -> Option<bool> {
     let (mut entries, mut list, mut count) = ([MaybeUninit::uninit(); 1024], [0; 256], 0);
     let mut threads = RawDir::new(open(format_args!("/proc/self/task"))?, &mut entries);
     while let Some(thread) = threads.next() {
         let Ok(thread) = thread.ok()?.file_name().to_str().ok()?.parse::<u32>() else { continue };
         for child in read(format_args!("/proc/self/task/{thread}/children"), &mut list)?.split_whitespace() {
             count += 1;
-            if !ignores_it(child)? {
+            if !spares(child)? {
                 return Some(false);
             }
         }
@@ -56,12 +56,20 @@ fn all_children_ignore_it() -> Option<bool> {
     Some(count > 0) // Or else another thread has just seen one end.
 }
 
-fn ignores_it(pid: &str) -> Option<bool> {
+/// It ignores the signal, as `multiprocessing`'s resource tracker does, or has ended for another reason.
+fn spares(pid: &str) -> Option<bool> {
     const IGNORED_AFTER_NAME: usize = 30;
     let mut buffer = [0; 1024];
     let (_, fields) = read(format_args!("/proc/{pid}/stat"), &mut buffer)?.rsplit_once(')')?;
-    let ignored: u64 = fields.split_whitespace().nth(IGNORED_AFTER_NAME)?.parse().ok()?;
-    Some(ignored & (1 << (libc::SIGTERM - 1)) != 0)
+    let mut masks = fields.split_whitespace().skip(IGNORED_AFTER_NAME);
+    let mut has_it = || Some(masks.next()?.parse::<u64>().ok()? & (1 << (libc::SIGTERM - 1)) != 0);
+    let (ignores, handles) = (has_it()?, has_it()?);
+    // One with a handler may have just answered the signal by exiting, with any status.
+    let ended = waitid(WaitId::Pid(Pid::from_raw(pid.parse().ok()?)?), PEEK).ok()?.filter(|_| !handles);
+    let is_by_it = |end: WaitIdStatus| {
+        end.terminating_signal() == Some(libc::SIGTERM) || end.exit_status() == Some(128 + libc::SIGTERM)
+    };
+    Some(ignores || ended.is_some_and(|end| !is_by_it(end)))
 }
 
 /// `None` unless all of it fits.

@@ -1,0 +1,13 @@
+# O290: Slurm's warning killed a worker whose only child had long ended
+
+**How it showed.** A task or actor had kept a `Popen` and not waited for it. Its lent job was preempted. With `max_retries=0` or `max_restarts=0` it failed for good. Before O140's fix it was drained.
+
+**Found by** a tester of the fixes to the cluster.
+
+**Cause.** That fix counted a child that had ended, and had not been waited for, as one that the signal would end.
+
+**Fix.** Such a child counts only if SIGTERM may have ended it: it died by that signal, exited with 143, or had a handler for it (`python/src/preemption.rs`).
+
+**Test.** `commands/slurm_preemption_after_a_child_ended.py`.
+
+**Cost.** None. The kernel does not say when a child ended, so one of those three kinds still costs a retry or a restart, however long ago that was, unless it has been waited for.
