@@ -337,7 +337,8 @@ impl Sessions {
         }
         for (id, niceness) in self.favours.poll(now) {
             if let Some(worker) = self.lines.get(id.0).and_then(|line| line.state.process.as_ref()) {
-                worker.set_niceness(niceness);
+                // Its code may have made it nicer meanwhile.
+                worker.set_niceness(worker.niceness().map_or(niceness, |present| present.max(niceness)));
             }
         }
         self.deaths.poll(now, blobs, inbox);
