@@ -141,6 +141,7 @@ pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveRe
     luggage::send_ahead(d, &mut job, to);
     let mut holds: Vec<_> = job.holds().collect();
     job.barriers.retain(|_, barrier| d.tables.objects.is_pending(*barrier));
+    let mut sent = Vec::new();
     for (actor, call) in d.tables.lanes.last_calls(id) {
         if job.barriers.contains_key(&actor) {
             // No call has taken that barrier over, so the calls here are from an earlier stay, and came before it.
@@ -151,7 +152,7 @@ pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveRe
         job.barriers.insert(actor, barrier);
         holds.push(barrier);
         if d.tables.lanes.holding_up(call).is_none() {
-            errands::send_fence(d, actor, call);
+            sent.push((actor, call));
         }
     }
     let tables = &mut *d.tables;
@@ -165,5 +166,7 @@ pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveRe
         d.send(id.owner(), Letter::Moved { task: id, to, hops: job.hops });
     }
     d.send(to, Letter::Job(Box::new(job)));
+    // Only now, since an actor may have called itself, and that fence must follow it.
+    sent.into_iter().for_each(|(actor, call)| errands::send_fence(d, actor, call));
     d.tables.objects.release_all(holds);
 }
