@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import os
 import re
@@ -137,9 +138,9 @@ def _translate_bound_host() -> None:
             ):
                 address = _real_host(), *address[1:]
         path = os.fsdecode(address) if self.family == socket.AF_UNIX and isinstance(address, str | bytes) else ""
-        if path and path[0] != "\0" and (asker := outside.asker()):
-            sockets.clear_for(asker[0], path)
-        datagrams.note_listening(self)
-        real(self, address)
+        asker = outside.asker() if path and path[0] != "\0" else None
+        with sockets.binding(asker[0], path) if asker else contextlib.nullcontext():
+            datagrams.note_listening(self)
+            real(self, address)
 
     sites.replace(socket.socket, "bind", bind)

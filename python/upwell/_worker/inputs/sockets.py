@@ -9,6 +9,8 @@ import os
 import socket
 import stat
 import sys
+import time
+from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
@@ -38,17 +40,28 @@ def end_call() -> None:
             outside.report_change("what it received on a socket")
 
 
-def clear_for(frame: FrameType, path: str) -> None:
-    """A replay leaves out the removal that made room for a socket, and would find the dead one of its lost attempt."""
+@contextlib.contextmanager
+def binding(frame: FrameType, path: str) -> Iterator[None]:
+    """A replay leaves out the removal that made room for a socket, and would find that of its lost attempt.
+
+    That one may still listen, if its worker is frozen or leaving. So all attempts give theirs the same time.
+    """
     request = outside.Request(sites.at(frame, "bind", outside.path_of(path)))
     if not request.is_logged:
-        request.carry_out(lambda: disks.exists(path))
+        stamp_ns = request.carry_out(lambda: None if disks.exists(path) else time.time_ns())
         outside.save()
-    elif not request.outcome():
+    elif stamp_ns := request.outcome():
         with unrecorded(), contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
-            # One that is alive, but of another type, is not disturbed by this and gives another error.
-            if stat.S_ISSOCK(os.lstat(path).st_mode) and probe.connect_ex(path) == errno.ECONNREFUSED:
+            status = os.lstat(path)
+            # One that is alive, but of another type, is not disturbed by the probe and gives another error.
+            if stat.S_ISSOCK(status.st_mode) and (
+                status.st_mtime_ns == stamp_ns or probe.connect_ex(path) == errno.ECONNREFUSED
+            ):
                 os.unlink(path)
+    yield
+    if stamp_ns:
+        with unrecorded(), contextlib.suppress(OSError):
+            os.utime(path, ns=(stamp_ns, stamp_ns))
 
 
 def _check_sockets(socket: Any) -> None:

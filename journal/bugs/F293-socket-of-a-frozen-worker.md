@@ -1,0 +1,15 @@
+# F293: a replay could not bind a Unix socket on which its lost attempt still listened
+
+**How it showed.** Two nodes saw the same folder. One froze or was drained, and its actors died for good: their constructors raised `EADDRINUSE`.
+
+**Found by** a tester of the fixes to the cluster.
+
+**Cause.** A replay removed the socket of its lost attempt only if that refused connections. A frozen or leaving worker still listens.
+
+**Fix.** The first attempt records a time, and every attempt gives its socket's file that time. A replay removes a socket that has it (`inputs/sockets.py`). Another's socket is left alone, as before.
+
+**Test.** `reruns/frozen_listener_keeps_its_socket.py`.
+
+**Cost.** One `utime` for each such `bind`.
+
+**Limits.** It takes a file system that keeps nanoseconds, and a worker that did not freeze between the two calls. An abstract address or a fixed port cannot be taken from a frozen worker on the same machine.
