@@ -76,7 +76,12 @@ mod tests {
 
     #[test]
     fn code_that_its_parent_lacks_is_an_extension() {
-        let mut child = std::process::Command::new("sleep").arg("10").spawn().unwrap();
+        use std::process::{Command, Stdio};
+        let mut shell = Command::new("sh");
+        let mut child =
+            shell.args(["-c", "echo; read _"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        // `spawn` may return before its code is mapped.
+        std::io::Read::read_exact(child.stdout.as_mut().unwrap(), &mut [0]).unwrap();
         assert_eq!(has_extensions(child.id()), Some(true));
         child.kill().and_then(|()| child.wait()).unwrap();
     }
