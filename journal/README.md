@@ -141,6 +141,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F252](bugs/F252-subclass-of-a-raw-file-broke-commands.md): a subclass of `io.FileIO` made every later command raise.
 - [F257](bugs/F257-replay-says-something-else-over-tls.md): a replay that says something else over TLS raises. **Still open, in whole or in part.**
 - [F258](bugs/F258-fixes-that-slow-programs.md): some fixes make programs many times slower, with no failure. **Still open, in whole or in part.**
+- [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -168,6 +169,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G172](bugs/G172-options-keep-the-callers-dict.md): `options()` kept its caller's dict.
 - [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read.
 - [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay.
+- [G294](bugs/G294-ping-overtakes-borrow.md): `get_if_exists` still returned an actor that then ended.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good.
@@ -204,6 +206,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K255](bugs/K255-restore-overwrote-shared-memory.md): a restore overwrote a segment of shared memory that was still there.
 - [K256](bugs/K256-number-in-a-cleanup.md): a small number in a cleanup stopped an actor's pickles.
 - [K270](bugs/K270-pending-future-in-a-pickle.md): a pending `ref.future()` in a pickle was never completed.
+- [K291](bugs/K291-image-forgets-affinity.md): an image lost its actor's affinity, niceness, scheduling policy and group.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
@@ -237,6 +240,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O142](bugs/O142-replay-after-a-savepoint.md): `upwell replay` could not run a call of an actor that had a savepoint.
 - [O144](bugs/O144-shutdown-in-a-job.md): a submitted script's `shutdown()` left its groups and named actors in the way of its next `init()`.
 - [O150](bugs/O150-thread-cannot-close.md): a script's thread could not close what it had opened during an attempt at a snapshot.
+- [O290](bugs/O290-preemption-and-ended-children.md): Slurm's warning killed a worker whose only child had long ended.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
 - [R3](bugs/R3-result-of-another-call.md): a re-run was silently given the result of a different call.
@@ -288,6 +292,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R271](bugs/R271-childs-working-dir-is-gone.md): an actor died in its replay if its child's `working_dir` was gone. **Still open, in whole or in part.**
 - [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work.
 - [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
+- [R292](bugs/R292-moved-actor-calls-itself.md): an actor that had moved, with an open call to itself, could not call itself again.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**

@@ -806,7 +806,10 @@ class Session:
         """Submits a lookup, gets its result and holds the actor. Returns the actor and its name's handle."""
 
     def ping(self, actor: ObjectRef[Any]) -> Failure | None:
-        """What a call would fail with at once, if anything. It waits for no call, nor for the constructor."""
+        """What a call would fail with at once, if anything. It waits for no call, nor for the constructor.
+
+        It is also `ActorDied` while this node's hold on the actor is yet to be confirmed.
+        """
 
     def list_names(self, prefix: str) -> list[str] | Failure: ...
     def group_layout(self, group: ObjectRef[Any]) -> list[str | None] | Failure:

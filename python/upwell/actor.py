@@ -77,7 +77,7 @@ class ActorClass(Remote, Generic[_Instance]):
         pauses_s = iter(_PAUSES_FOR_A_NAME_S)
         while True:  # Others may create it, or kill it, between our two steps.
             if existing := _look_up(options["name"], options.get("namespace"), will_claim=True):
-                # Its name is freed a little after its last handle has gone, and ours may have come too late.
+                # Its name is freed a little after its last handle has gone, and ours may be too late, or not count yet.
                 failure = attached().session.ping(strong(existing._upwell_actor))
                 if not (failure and failure.kind == "ActorDied" and (pause_s := next(pauses_s, None))):
                     return existing

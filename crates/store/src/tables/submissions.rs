@@ -74,7 +74,13 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
         }
         &Kind::Ping(actor) => {
             tables.expectations.expect_kill(id, actor);
-            errands::send(d, actor, Errand::Kill { task: id, manner: Kill::Ping });
+            if tables.objects.debts.is_borrowing(actor.object()) {
+                // This hold keeps nothing alive yet. The asker tries again.
+                let doubt = Failure::ActorDied { class: actor.to_string(), reason: "it may be ending".into() };
+                return d.answer(id, doubt.into());
+            }
+            // By way of the owner, so as to come behind an `End` that it has sent.
+            d.send(actor.owner(), Letter::ToActor { actor, errand: Errand::Kill { task: id, manner: Kill::Ping } });
         }
         Kind::ListNames(prefix) => ask_registry(d, id, Letter::ListNames { task: id, prefix: prefix.clone() }),
         &Kind::ListWarnings(driver) => {
