@@ -53,7 +53,8 @@ class Node:
         """Starts it again if it has died. False once it has left in good order, or if it never could start."""
         if self._process.poll() is None:
             return True
-        if self._process.returncode == 0 or self._is_draining or not self._listen:
+        cannot_start = not self._listen and self._process.returncode != -signal.SIGKILL
+        if self._process.returncode == 0 or self._is_draining or cannot_start:
             return False
         self._join = [f"--join={address}"] if address else self._join
         self._start(*self._join, *self._listen, *self._lasting)
