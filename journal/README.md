@@ -290,6 +290,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R154](bugs/R154-clock-taken-for-a-method.md): SQLAlchemy's `Column(default=datetime.now)` raised in every task and actor.
 - [R158](bugs/R158-childs-working-dir.md): a replay made other calls if its child's `working_dir` had changed.
 - [R170](bugs/R170-copy-of-numpys-generator.md): copies of NumPy's global generator all drew the same numbers.
+- [R259](bugs/R259-joblibs-old-files.md): a replay was given the names of joblib's first files, which had gone.
+- [R260](bugs/R260-joblib-outside-site-packages.md): a replay of joblib hung, or had too few results, if that was not in `site-packages`.
 - [R271](bugs/R271-childs-working-dir-is-gone.md): an actor died in its replay if its child's `working_dir` was gone. **Still open, in whole or in part.**
 - [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work.
 - [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**

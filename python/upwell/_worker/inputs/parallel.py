@@ -5,8 +5,11 @@ A replay does the work again, as it does a pool's, and is then given the first r
 
 from __future__ import annotations
 
+import contextlib
 import functools
+import io
 import itertools
+import os
 import pickle
 from collections.abc import Iterator
 from typing import Any
@@ -16,7 +19,7 @@ import cloudpickle
 from upwell._native import Noise, Recorder
 from upwell._recording import recall, record, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, outside, sites
+from upwell._worker.inputs import branches, disks, outside, sites
 from upwell._worker.overlap.spawning import here
 
 _MAX_RESULTS_BYTES = 32 << 20
@@ -28,6 +31,7 @@ def install() -> None:
 
 def _adapt(module: Any) -> None:
     """Work that stays in this process has no frame of the engine's beneath it, which would rule out savepoints."""
+    sites.note_package(os.path.dirname(module.__file__))  # Its threads take its locks in another order in a replay.
     if not (real := getattr(module.Parallel, "_get_outputs", None)):
         return
 
@@ -56,7 +60,8 @@ def _as_before(site: int, results: list[Any]) -> Any:
     if past := recall(site):
         pickled = outside.fetch(past[0]) if past[0] else None
         with unrecorded():
-            return pickle.loads(pickled) if pickled else results
+            first = pickle.loads(pickled) if pickled else results
+            return results if pickled and _are_files_replaced(first, results) else first
     try:
         with unrecorded():
             pickled = cloudpickle.dumps(results)
@@ -66,3 +71,23 @@ def _as_before(site: int, results: list[Any]) -> Any:
     if not record(site, outside.keep(pickled) if pickled and is_kept else None):
         Noise.note()
     return results
+
+
+def _are_files_replaced(first: list[Any], results: list[Any]) -> bool:
+    """Whether the work has made other files this time, and the first results name one that has gone."""
+    old, new = _names_in(first), _names_in(results)
+    return any(map(disks.exists, new - old)) and not all(map(disks.exists, old - new))
+
+
+def _names_in(results: list[Any]) -> set[str]:
+    """All that may be paths."""
+    names = set()
+
+    class Finder(cloudpickle.Pickler):  # type: ignore[misc]
+        def persistent_id(self, value: Any) -> None:
+            if isinstance(value, str | os.PathLike):
+                names.add(os.fsdecode(value))
+
+    with contextlib.suppress(Exception):
+        Finder(io.BytesIO()).dump(results)
+    return names

@@ -19,6 +19,9 @@ _FRAMES_IN_SITE = 5
 """Enough to get from `os.urandom`, through `secrets` and `random`, to the code that wanted it."""
 _CALL = (lambda function, args, keywords: function(*args, **keywords)).__code__
 
+_packages: list[str] = []
+"""Those that are known for such wherever they lie."""
+
 
 class Author(enum.Enum):
     ENGINE = enum.auto()
@@ -31,9 +34,15 @@ class Author(enum.Enum):
 def author_of(filename: str) -> Author:
     if filename.startswith(_ENGINE):
         return Author.ENGINE
-    if "/site-packages/" in filename or "/dist-packages/" in filename:
+    if "/site-packages/" in filename or "/dist-packages/" in filename or filename.startswith(tuple(_packages)):
         return Author.PACKAGE
     return Author.STANDARD_LIBRARY if filename.startswith((_STANDARD, "<frozen ")) else Author.USER
+
+
+def note_package(folder: str) -> None:
+    if author_of(folder + os.sep) is Author.USER:
+        _packages.append(folder + os.sep)
+        author_of.cache_clear()
 
 
 def caller() -> FrameType | None:
