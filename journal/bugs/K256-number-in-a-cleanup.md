@@ -10,4 +10,4 @@
 
 **Test.** `number_in_a_cleanup_stops_pickles.py`.
 
-**Cost.** A cleanup that was given such a file's `fileno()` keeps that bare number in a pickle, as it did before. Give it the file. The number of a socket or of a bare descriptor still stops pickles.
+**Cost.** A cleanup that was given such a file's `fileno()` keeps that bare number in a pickle, as it did before. Give it the file. The number of a socket or of a bare descriptor [may still stop pickles](K311-librarys-descriptor-stopped-pickles.md).

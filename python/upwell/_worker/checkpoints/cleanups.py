@@ -22,6 +22,7 @@ from upwell._worker.checkpoints import origins
 from upwell._worker.inputs import handles, sites
 
 _MAX_DEPTH, _MAX_ITEMS = 4, 64
+_USES_OF_DESCRIPTORS = frozenset({"os", "fcntl", "close"})
 
 _finalize: Any = weakref.finalize
 _exit_hooks: list[tuple[Any, tuple[Any, ...], dict[str, Any]]] = []
@@ -92,11 +93,17 @@ class _Unsavable:
         raise pickle.PicklingError("one of its cleanups seems to hold a file descriptor: give it os.fdopen() of that")
 
 
-def _has_descriptor(value: Any, depth: int = _MAX_DEPTH) -> bool:
-    """Any number that an open one has may be that, unless a file object owns it, and so will close it."""
+def _may_use_descriptors(function: Any) -> bool:
+    code = getattr(function.func if type(function) is functools.partial else function, "__code__", None)
+    return code is None or not _USES_OF_DESCRIPTORS.isdisjoint(code.co_names)
+
+
+def _has_descriptor(value: Any, may_use: bool, depth: int = _MAX_DEPTH) -> bool:
+    """A small number is often an open one's by chance. One that a file object owns is closed by that."""
     if type(value) is int:
-        is_users = value > 2 and value not in _engines_descriptors and _is_open(value)
-        return is_users and not ((handle := handles.find(value)) and handle.has_object)
+        if handle := handles.find(value):
+            return not handle.has_object and value not in _engines_descriptors
+        return may_use and value > 2 and value not in _engines_descriptors and _is_open(value)
     parts: Iterable[Any] = ()
     if type(value) in (tuple, list, set, dict) and len(value) <= _MAX_ITEMS:
         parts = list(value.values() if type(value) is dict else value)
@@ -107,13 +114,13 @@ def _has_descriptor(value: Any, depth: int = _MAX_DEPTH) -> bool:
         for cell in value.__closure__ or ():
             with contextlib.suppress(ValueError):  # It is empty.
                 parts.append(cell.cell_contents)
-    return depth > 0 and any(_has_descriptor(it, depth - 1) for it in parts)
+    return depth > 0 and any(_has_descriptor(it, may_use, depth - 1) for it in parts)
 
 
 def _to_save(cleanups: list[Any]) -> list[Any]:
     """Each ends with its function and that one's arguments."""
     kept = [it for it in cleanups if _outlives_process(it[-3])]
-    return [_Unsavable()] if any(_has_descriptor(it[-3:]) for it in kept) else kept
+    return [_Unsavable()] if any(_has_descriptor(it[-3:], _may_use_descriptors(it[-3])) for it in kept) else kept
 
 
 def read_audit_hooks(_: Any) -> list[Any]:

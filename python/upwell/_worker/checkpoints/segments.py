@@ -17,6 +17,8 @@ from upwell._worker.inputs.maps import MAX_SEARCHED_BYTES
 _FOLDER = os.path.realpath("/dev/shm")
 _MAX_SEGMENTS = 64
 _made: set[str] = set()
+_remade: set[str] = set()
+"""Only these go to the resource tracker. One that has outlived its maker may be meant to."""
 is_trial = False
 """This is a fork that only tries a pickle, while the actor goes on with the segments."""
 
@@ -71,6 +73,7 @@ def make_again(path: str, data: Any, position: int) -> mmap.mmap:
         file.truncate()
         memory = mmap.mmap(file.fileno(), len(data))
     _made.add(path)
+    _remade.add(path)
     memory.seek(position)
     return memory
 
@@ -89,5 +92,5 @@ def _attach(segment: Any, attributes: dict[str, Any]) -> None:
     vars(segment).update(attributes)
     if segment._mmap is not None:
         segment._buf = memoryview(segment._mmap)
-    if _path_of(segment._name) in _made and getattr(segment, "_track", True) and not is_trial:
+    if _path_of(segment._name) in _remade and getattr(segment, "_track", True) and not is_trial:
         importlib.import_module("multiprocessing.resource_tracker").register(segment._name, "shared_memory")

@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
+import dis
 import signal
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 from upwell._native import Noise
 from upwell._worker.inputs import sites
 from upwell._worker.inputs.sites import Author
+
+_IDLE_OPERATIONS = {"RESUME", "NOP", "LOAD_CONST", "RETURN_VALUE", "RETURN_CONST"}
 
 
 class _Heard:
@@ -31,6 +34,10 @@ def as_given(handler: Any) -> Any:
     return handler.handler if type(handler) is _Heard else handler
 
 
+def _does_nothing(code: CodeType | None) -> bool:
+    return code is not None and all(it.opname in _IDLE_OPERATIONS for it in dis.get_instructions(code))
+
+
 def install() -> None:
     real_set, real_get = signal.signal, signal.getsignal
 
@@ -38,7 +45,9 @@ def install() -> None:
         code = getattr(getattr(handler := as_given(handler), "func", handler), "__code__", None)
         author = sites.author_of(code.co_filename) if code else None
         is_heard = callable(handler) and handler is not signal.default_int_handler and author is not Author.ENGINE
-        return as_given(real_set(signalnum, _Heard(handler, author) if is_heard else handler))
+        return as_given(
+            real_set(signalnum, _Heard(handler, author) if is_heard and not _does_nothing(code) else handler)
+        )
 
     sites.replace(signal, "signal", set_handler)
     sites.replace(signal, "getsignal", lambda signalnum: as_given(real_get(signalnum)))
