@@ -150,7 +150,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G6](bugs/G6-pool-initialiser.md): what a `Pool`'s initialiser set was not seen by its functions.
 - [G7](bugs/G7-error-loses-its-fields.md): an error lost its own `pid` and `ip`.
 - [G8](bugs/G8-waiting-work-takes-the-room.md): work that was waiting took the room of an actor or a group that was being brought back. **Still open, in whole or in part.**
-- [G9](bugs/G9-group-that-fits.md): a placement group that fitted was never placed.
+- [G9](bugs/G9-group-that-fits.md): a placement group that fitted was never placed. **Still open, in whole or in part.**
 - [G10](bugs/G10-pool-initialiser-runs-again.md): a `Pool`'s initialiser made its calls a second time after a node's death.
 - [G11](bugs/G11-subclass-of-a-library.md): an actor died with its node if its class inherited from one of Ray's libraries.
 - [G12](bugs/G12-working-dir-path.md): a `working_dir` had another path on the next machine. **Still open, in whole or in part.**
@@ -172,11 +172,11 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G294](bugs/G294-ping-overtakes-borrow.md): `get_if_exists` still returned an actor that then ended.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
-- [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good.
+- [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**
 - [K4](bugs/K4-pickle-is-trusted.md): a pickle was trusted with no proof that it holds the whole state. **Still open, in whole or in part.**
 - [K5](bugs/K5-pickle-changes-identity.md): even a pickle of plain data changed answers.
-- [K6](bugs/K6-frames-resumed-by-line.md): frames were resumed by line number, which is not where they were.
-- [K7](bugs/K7-pickling-harms-the-actor.md): pickling harmed the living actor.
+- [K6](bugs/K6-frames-resumed-by-line.md): frames were resumed by line number, which is not where they were. **Still open, in whole or in part.**
+- [K7](bugs/K7-pickling-harms-the-actor.md): pickling harmed the living actor. **Still open, in whole or in part.**
 - [K8](bugs/K8-locals-emptied.md): the engine emptied the user's `locals()`.
 - [K9](bugs/K9-alarm-swallowed.md): the snapshot code swallowed what a signal handler raised.
 - [K10](bugs/K10-writer-known-by-its-id.md): an actor stopped taking images.
@@ -207,6 +207,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K256](bugs/K256-number-in-a-cleanup.md): a small number in a cleanup stopped an actor's pickles.
 - [K270](bugs/K270-pending-future-in-a-pickle.md): a pending `ref.future()` in a pickle was never completed.
 - [K291](bugs/K291-image-forgets-affinity.md): an image lost its actor's affinity, niceness, scheduling policy and group.
+- [K310](bugs/K310-second-death-removed-a-segment.md): an actor's second death removed its segment of shared memory.
+- [K311](bugs/K311-librarys-descriptor-stopped-pickles.md): a library's descriptor and a small number in a cleanup stopped an actor's pickles.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
@@ -296,6 +298,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work.
 - [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
 - [R292](bugs/R292-moved-actor-calls-itself.md): an actor that had moved, with an open call to itself, could not call itself again.
+- [R312](bugs/R312-empty-handler-cost-an-image.md): a signal's handler that did nothing cost an image.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**
@@ -320,14 +323,14 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S60](bugs/S60-two-voters-to-forget.md): with two voters gone, the commands that `upwell status` gave did not bring the cluster back.
 - [S70](bugs/S70-large-input-left-out.md): on a short disk a command's output was not recorded, and one death then killed the actor.
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
-- [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.
+- [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to. **Still open, in whole or in part.**
 - [U3](bugs/U3-monotonic-clocks-disagree.md): after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs. **Still open, in whole or in part.**
 - [U4](bugs/U4-read-reply-lost.md): a reply that had been read became `ObjectLostError`.
 - [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead.
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
 - [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out. **Still open, in whole or in part.**
 - [U140](bugs/U140-stale-promise-stops-recovery.md): a promise from a later version stopped a recovery for ever.
-- [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image.
+- [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image. **Still open, in whole or in part.**
 - [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.
 - [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done. **Still open, in whole or in part.**
 - [X1](bugs/X1-working-directory.md): files in the working directory were run as code.

@@ -18,4 +18,4 @@
 
 Polars's `read_parquet` of 23 MB took 440 ms, since the whole file was recorded too. [That is no longer done](F251-replay-wrote-back-a-stale-table.md).
 
-**Still open** (`coroutine_is_slow_beside_a_map.py`, for the worst of them). Each of those fixes keeps a failure from losing data or changing an answer, so all were kept. Nothing has been tried to make them cheaper.
+**Still open** (`coroutine_is_slow_beside_a_map.py`, for the worst of them). Each of those fixes keeps a failure from losing data or changing an answer, so all were kept. [An empty handler](R312-empty-handler-cost-an-image.md) now costs nothing. Nothing else has been tried to make them cheaper.

@@ -16,5 +16,6 @@ choices.
 
 **Cost.** The actors in the bundles that are given up are recovered elsewhere.
 
-**What is left.** Packing is NP-hard, so the search has a limit. A large, tight group of many unlike bundles may still wait though
+**Still open.** Packing is NP-hard, so the search has a limit. A large, tight group of many unlike bundles may still wait though
 it would fit.
+`extras/tight_group_is_never_placed.py` shows it. No fix has been tried.

@@ -13,4 +13,5 @@ That includes the constructor, whose inputs are now logged. And by default [the 
 
 **Cost.** As for K2.
 
-**What is left.** A pickle that does not load is still fatal if it went with a call's reply, or if the fallback begins at another such pickle.
+**Still open.** A pickle that does not load is still fatal if it went with a call's reply, or if the fallback begins at another such pickle.
+`checkpoints/replys_pickle_does_not_load.py` shows it. No fix has been tried.

@@ -12,4 +12,5 @@
 
 **Cost.** As for K4.
 
-**What is left.** An actor that [has pickles](../../docs/checkpoints.md) can still meet this, since resuming by line has been kept for GPUs.
+**Still open.** An actor that [has pickles](../../docs/checkpoints.md) can still meet this, since resuming by line has been kept for GPUs.
+`checkpoints/pickled_thread_is_resumed_elsewhere.py` shows it. No fix has been tried.

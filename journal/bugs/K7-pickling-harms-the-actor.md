@@ -15,4 +15,5 @@
 **At an actor's birth.** Every actor's globals were still measured by a pickle, which ran their hooks. And a look through each library's globals made `import Box2D` raise. Now an actor that has images is
 measured only if it turns to pickles, which then copy its large globals, and that look cannot fail an import. The tests are `birth_runs_hooks_of_globals.py` and `import_fails_in_an_actor.py`.
 
-**What is left.** An actor that [has pickles](K4-pickle-is-trusted.md#still-open) can still meet this in the hooks that are run and in the trial's fork.
+**Still open.** An actor that [has pickles](K4-pickle-is-trusted.md#still-open) can still meet this in the hooks that are run and in the trial's fork.
+`checkpoints/pickle_harms_live_object.py` shows it. No fix has been tried.

@@ -13,4 +13,5 @@ and their folders, are synced too (`_worker/inputs/made.py`).
 
 **Cost.** A sync for each file that has changed, with each checkpoint, and so with each reply of an actor that writes to a map. Not measured.
 
-**What is left.** A file that C code has written and closed is not noticed.
+**Still open.** A file that C code has written and closed is not noticed.
+`durability/power_cut_empties_native_file.py` shows it. No fix has been tried.

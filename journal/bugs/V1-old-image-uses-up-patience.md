@@ -16,5 +16,6 @@ while turns are held back for an image.
 
 **Cost.** A replay that really is stuck is given up later, if its process is also starved.
 
-**What is left.** It is still a timeout that says that a replay has differed. The wait for a future that was never begun (`_futures.py`, ten
-seconds) goes by the plain clock, so a freeze just then may let a task's re-run take its futures in another order. No program shows that.
+**Still open.** It is still a timeout that says that a replay has differed. The wait for a future that was never begun (`_futures.py`, ten
+seconds) goes by the plain clock, so a freeze just then may let a task's re-run take its futures in another order. So does a replay that is that much slower to begin it.
+`extras/slow_replay_reorders_futures.py` shows it. No fix has been tried.
