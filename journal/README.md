@@ -142,6 +142,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F257](bugs/F257-replay-says-something-else-over-tls.md): a replay that says something else over TLS raises. **Still open, in whole or in part.**
 - [F258](bugs/F258-fixes-that-slow-programs.md): some fixes make programs many times slower, with no failure. **Still open, in whole or in part.**
 - [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened.
+- [F330](bugs/F330-streamed-command.md): an async actor that had streamed a command's output died in its replay.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -164,12 +165,14 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G155](bugs/G155-joblib-in-a-replay.md): an actor that had used joblib with Upwell's backend died in its replay.
 - [G156](bugs/G156-equal-functions-share.md): functions that were defined apart shared what they had captured. **Still open, in whole or in part.**
 - [G157](bugs/G157-get-if-exists-too-late.md): `get_if_exists` returned an actor that was ending.
-- [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again.
+- [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again. **Still open, in whole or in part.**
 - [G171](bugs/G171-retried-generator-mixes-runs.md): a generator's retry gave some items twice, and others never.
 - [G172](bugs/G172-options-keep-the-callers-dict.md): `options()` kept its caller's dict.
 - [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read.
 - [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay.
 - [G294](bugs/G294-ping-overtakes-borrow.md): `get_if_exists` still returned an actor that then ended.
+- [G331](bugs/G331-executor-hides-noise.md): an actor that had used an `Executor` was not saved after noise.
+- [G332](bugs/G332-equal-functions-fill-a-worker.md): a worker kept 256 copies of what a function had captured.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**

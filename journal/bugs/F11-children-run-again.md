@@ -18,14 +18,14 @@ The tests are `test_a_piece_that_has_changed_a_file_and_then_failed_is_not_run_a
 **Other results.** A piece that was run again read the time afresh, or was given another process and drew other numbers, and that ended an actor (`pool_draws_other_numbers.py`).
 Its result is now logged too, up to 1 MB, and a replay is given that.
 
-**An async actor's commands** were all run again, since its loop hears of a child's end in a callback that acts for no call. That end is now logged for the call that started it (`async_actor_runs_its_commands_again.py`).
-
 **Tests.** `test_pipelines_and_the_commands_of_asyncio_are_run_once`, `test_what_a_pool_of_processes_has_changed_is_not_changed_again`, and `piped_commands` in `chaos/ordinary`.
 
 **Cost.** A save for each such command or piece. The end of a pipeline waits up to 0.2 s for a child that nobody has waited for.
 
 **Still open.** A child that was running at the death dies with its worker, and is started again from its beginning, so what it had done to files is done twice. So is a child that
-is talked to on a socket or stopped by a signal, and one of an async actor's loop that outlives its call or was started outside any. So are the changes of a `multiprocessing.Process` that are [not on its tape](F34-joined-process.md). Leaving it out would lose the state that it holds, and
+is talked to on a socket or stopped by a signal, and one of an async actor's loop (`async_actor_runs_its_commands_again.py`). So are the changes of a `multiprocessing.Process` that are [not on its tape](F34-joined-process.md). Leaving it out would lose the state that it holds, and
 nothing here can record another program's system calls. `tests/bugs/files/running_child_appends_twice.py` shows it.
+
+To log the end of an async actor's command for the call that started it was tried, and undone. Such a command then ran once, but [an actor that had read its output piece by piece died](F330-streamed-command.md).
 
 To cut the files that its command names back to their first sizes, before it is started again, was tried. That program was then right, but a line that another process had appended meanwhile was lost.

@@ -7,9 +7,12 @@ So did one that had cancelled some calls, as `map` does after an error. That las
 
 **Cause.** A call that had waited for a place was submitted by the futures' thread, as part of no step.
 
-**Fix.** Each call is a branch of the step that asked for it, and whether it was made or cancelled is recorded. An actor that uses an executor outside `with` [takes turns](../../docs/threads.md), as it would for a pool of threads.
+**Fix.** Each call is a branch of the step that asked for it, and whether it was made or cancelled is recorded. In an actor that [takes turns](../../docs/threads.md), the order of those is recorded instead.
 The answers of `ready` are recorded.
 
 **Test.** `tests/bugs/extras/executor_repeats_its_calls.py`.
 
-**Cost.** Such an actor has no savepoints in the middle of a call. Not measured.
+**Cost.** A record for each call. Not measured.
+
+**Still open.** A plain actor may die in its replay if a method returns while calls wait for a place (`executor_leaves_calls_waiting.py`). Use `with` inside the method, or wait for the results.
+To have an actor take turns once it uses an executor outside `with` was tried, and saved such an actor, unless it had entered the executor by an `ExitStack`, as a tester of recent fixes found. It was undone, since [other actors died of it](G331-executor-hides-noise.md).

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import gc
+import hashlib
 import signal
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -19,6 +20,8 @@ if TYPE_CHECKING:
     from upwell._native import Incoming, ObjectRef, Run, Session
 
 _CACHE_LIMIT = 256
+_TWINS_BYTES, _MIN_TWINS = 2 << 20, 2
+"""*Twins* were defined apart, and pickle alike. So many bytes of their pickles are kept, or else so many of them."""
 
 
 class Loaded(NamedTuple):
@@ -26,6 +29,8 @@ class Loaded(NamedTuple):
     attachment: Attachment
     path: list[str]
     captures: Captures | None
+    likeness: bytes
+    """The same for twins."""
 
     @property
     def target(self) -> Any:
@@ -66,13 +71,30 @@ class Library:
             parcel = Parcel.of(payload)
             attachment = Attachment(self._session, parcel.program)
             self._enter(attachment, parcel.path)
+            likeness = self._make_room(parcel)
             code = parcel.unpack()
             captures = Captures(code) if isinstance(payload, tuple) and payload[3] else None
-            loaded = Loaded(code, attachment, parcel.path, captures)
+            loaded = Loaded(code, attachment, parcel.path, captures, likeness)
             _remember(self._by_content, content, loaded)
         else:
             self._enter(loaded.attachment, loaded.path)
         return loaded
+
+    def _make_room(self, parcel: Parcel) -> bytes:
+        """A function that is defined again and again must not fill this process with copies of what it captures."""
+        _, stream, buffers = parcel.contents
+        hashed, size = hashlib.sha256(), 0
+        for piece in stream, *buffers:
+            hashed.update(piece)
+            size += len(piece)
+        likeness = hashed.digest()
+        twins = [loaded for loaded in list(self._by_content.values()) if loaded.likeness == likeness]
+        dropped = set(map(id, twins[: 1 - max(_MIN_TWINS, _TWINS_BYTES // size)]))
+        for cache in self._by_id, self._by_content:
+            for key, loaded in list(cache.items()):
+                if id(loaded) in dropped:
+                    cache.pop(key, None)
+        return likeness
 
     def hold_leaked(self, captures: Captures) -> None:
         """Call before a task of that code finishes, since nothing else may hold its refs afterwards."""

@@ -46,7 +46,8 @@ class Executor(concurrent.futures.Executor):
     At most `max_workers` calls are tasks at once: by default two for each CPU of the cluster. The others wait in this
     process, where they can be cancelled and are not yet saved. An argument that is a ref is replaced by its value.
 
-    Inside a task or an actor, its calls hold no CPU by default.
+    Inside a task or an actor, its calls hold no CPU by default. A plain actor should leave none waiting when its
+    method returns, or it may die in a replay. A `with` inside the method sees to that.
     """
 
     def __init__(self, max_workers: int | None = None, **options: Any) -> None:
@@ -69,16 +70,11 @@ class Executor(concurrent.futures.Executor):
         """In a replay, those that are going to be cancelled before their turn."""
         self._running = 0
         self._is_shut = False
-        self._may_outlive_call = not process.is_script
-
-    def __enter__(self) -> Executor:
-        self._may_outlive_call = False
-        return self
 
     def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
         strand = None
-        if process.actor and process.begin_turns and (process.actor.overlap or self._may_outlive_call):
-            strand = process.begin_turns(sys._getframe(1))  # As for a pool of threads. Their order is then recorded.
+        if process.actor and process.actor.overlap and process.begin_turns:
+            strand = process.begin_turns(sys._getframe(1))  # It takes turns already, so their order is recorded.
         call = _Call(Future(), fn, args, kwargs, None if strand else self._start_branch())
         if strand:
             vars(call.future)["_upwell_hash"] = strand.next_hash()

@@ -1,6 +1,6 @@
 # Bug G159: fixed.
-"""The calls of an `Executor` that had waited for a place were no step's. A task's replay made them again, and an actor
-died in its own. So did one that had cancelled some, or had polled a `Pool`'s result that has a callback."""
+"""The calls of an `Executor` that had waited for a place were no step's. A task's replay made them again. An actor
+died in its own if it had cancelled some, or had polled a `Pool`'s result that has a callback."""
 
 from _tools import *
 
@@ -32,10 +32,6 @@ def fan_out(counter, folder):
 
 @ray.remote(num_cpus=0, on_divergence="fail")
 class User:
-    def leave(self, counter):
-        pool = Executor(1)
-        self.futures = [pool.submit(bump, counter) for _ in range(3)]
-
     def cancel(self, counter):
         with Executor(1) as pool:
             self.futures = [pool.submit(bump, counter) for _ in range(20)]
@@ -59,7 +55,7 @@ def main():
     there = {"scheduling_strategy": on(node := another_node())}
     tasks, actors = (Counter.options(scheduling_strategy=on(here())).remote() for _ in range(2))
     task = fan_out.options(**there).remote(tasks, DIR)
-    users = {way: User.options(**there).remote() for way in ("leave", "cancel", "poll")}
+    users = {way: User.options(**there).remote() for way in ("cancel", "poll")}
     get([getattr(user, way).remote(actors) for way, user in users.items()])
 
     def look():

@@ -260,8 +260,7 @@ class _Child:
             self._upwell_child, child.pid = child, self.pid
             if not child.is_idler:
                 _helpers.add(self)
-            is_asyncios = asker[0].f_globals.get("__name__") == "asyncio.unix_events"
-            if is_asyncios and (child.branch or branches.has_own_loop()):
+            if asker[0].f_globals.get("__name__") == "asyncio.unix_events" and branches.has_own_loop():
                 child.received = bytearray(), bytearray()
                 return
             self.stdout = self.stdout and _Pipe(self.stdout, child, token ^ 1)
@@ -409,26 +408,10 @@ def _adapt_transports(module: Any) -> None:
     def finishing(self: Any) -> None:
         finish(self)
         if self._finished and (child := child_of(self)):
-            with _acting_for(child.branch):
-                branches.run_as(child.branch, child.end_for_asyncio, self._returncode)
+            branches.run_as(child.branch, child.end_for_asyncio, self._returncode)
 
     for name, method in ("_pipe_data_received", receiving), ("_process_exited", exiting), ("_try_finish", finishing):
         sites.replace(transport, name, method)
-
-
-@contextlib.contextmanager
-def _acting_for(branch: Any) -> Iterator[None]:
-    """An async actor's loop runs its callbacks for no call."""
-    if not (branch and (strand := here.strand) and strand.loop and strand.is_background):
-        yield
-        return
-    strand.leave_background()
-    strand.turns.performer.act_for(branch.step)
-    try:
-        yield
-    finally:
-        strand.turns.performer.act_for(strand.turns.background)
-        strand.enter_background()
 
 
 def _following_strand() -> Strand | None:
