@@ -173,6 +173,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G294](bugs/G294-ping-overtakes-borrow.md): `get_if_exists` still returned an actor that then ended.
 - [G331](bugs/G331-executor-hides-noise.md): an actor that had used an `Executor` was not saved after noise.
 - [G332](bugs/G332-equal-functions-fill-a-worker.md): a worker kept 256 copies of what a function had captured.
+- [G333](bugs/G333-pool-looks-at-every-row.md): a pool with an initialiser was slow to map a closure over a table.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**

@@ -121,8 +121,9 @@ class _Scopes:
             if key in self._firsts and self._firsts[key].digest == look.digest:
                 own = dict(zip(look.parts, self._firsts[key].parts.values(), strict=False)) | own
         parts = {at: it for key in new for at, it in looks[key].parts.items()}
-        parts |= parts_of([state for _, state in states], self.classes)
-        if any(own.get(at, it) is not it for at, it in parts.items()):
+        held = [state for _, state in states]
+        if any(own.get(at, it) is not it for at, it in (parts | parts_of(held, self.classes, among=own)).items()):
+            parts |= parts_of(held, self.classes)
             values = [names[key][1] for key in new]
             with contextlib.suppress(Exception):
                 values, states, copies = _copy((values, states, list(parts.values())), own)
@@ -161,11 +162,12 @@ class _Scopes:
         return _Look(None, {})
 
 
-def parts_of(value: Any, classes: dict[type, int]) -> dict[int, Any]:
+def parts_of(value: Any, classes: dict[type, int], *, among: dict[int, Any] | None = None) -> dict[int, Any]:
+    """To look only `among` some IDs is much faster."""
     with contextlib.suppress(Exception):
         pickler = _OwnPartPickler(classes, skips_named=False)
         pickler.payload(value)
-        return pickler.parts()
+        return pickler.parts(among)
     return {}
 
 
@@ -230,8 +232,10 @@ class _OwnPartPickler(Pickler):
             return reduced
         return list, ([obj.__code__],), list(_state_of(obj))
 
-    def parts(self) -> dict[int, Any]:
-        return {id(it): it for _, it in sorted(self.memo.copy().values()) if self._has_identity(it)}
+    def parts(self, among: dict[int, Any] | None = None) -> dict[int, Any]:
+        memo = self.memo.copy()
+        entries = memo.values() if among is None else [memo[at] for at in memo.keys() & among.keys()]
+        return {id(it): it for _, it in sorted(entries) if self._has_identity(it)}
 
     def _has_identity(self, value: Any) -> bool:
         kind: Any = type(value)
