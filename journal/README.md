@@ -205,7 +205,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K140](bugs/K140-own-shared-memory.md): an actor that had made a segment of shared memory died in its recovery. **Still open, in whole or in part.**
 - [K141](bugs/K141-drain-left-calls-to-replay.md): a drain left an idle actor's calls to be replayed, so a rolling update killed it.
 - [K149](bugs/K149-pickle-forgets-local-files.md): an actor whose snapshots were refused for its local files turned to pickles, which lack them too. **Still open, in whole or in part.**
-- [K253](bugs/K253-undo-erased-rows.md): an undo erased rows whose source had gone. **Still open, in whole or in part.**
+- [K253](bugs/K253-undo-erased-rows.md): an undo erased rows whose source had gone.
 - [K254](bugs/K254-undo-took-back-what-was-told.md): an undo took back rows that others had been told of, and a file's mode.
 - [K255](bugs/K255-restore-overwrote-shared-memory.md): a restore overwrote a segment of shared memory that was still there.
 - [K256](bugs/K256-number-in-a-cleanup.md): a small number in a cleanup stopped an actor's pickles.

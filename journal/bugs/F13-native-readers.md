@@ -25,8 +25,6 @@ and one is passed over if their disk has gone all the same (`scratch_on_a_lost_d
 A task that makes no calls is saved as soon as the file is closed (`native_code_appends_between_pauses.py`). With a savepoint after every close, 300 quick appends by h5py took 34 s and not 0.2,
 and a death while one was being written still repeated a row: 4 runs of 10, against all 10 before, with about ten rows each. So these take half of a task's time at most, and a short task has none for its first write.
 
-A file that the library locks, as h5py and DuckDB do, is now put back by [an undo log](K12-library-keeps-a-locked-file.md#where-no-image-holds-the-file), also if the task has threads or keeps it open.
-
-**Still open.** In any other, or if that log is given up, what was written since the last savepoint is written again (`native_code_appends_twice_without_a_call.py`), and so is all of it if the task has threads, or keeps the file open.
+**Still open.** What was written since the last savepoint is written again (`native_code_appends_twice_without_a_call.py`), and so is all of it if the task has threads, or keeps the file open.
 So it is while the task has [a scratch file](F95-savepoint-loses-scratch-files.md).
-No savepoint can close that gap. A file that is not locked cannot be put back either: any number of tasks may be adding to it. And other native readers see the present file.
+No savepoint can close that gap. The file would have to be put back as it was, as an actor's locked one is. [That was tried](K12-library-keeps-a-locked-file.md#an-undo-log-was-tried-and-taken-out), and lost rows. And other native readers see the present file.

@@ -38,33 +38,26 @@ A node that was lost in the very first call still had its row written twice. The
 An image with a reply that holds such files is now saved before the next call begins (`first_call_writes_a_shared_file_twice.py`). That is one more save for each, which was not measured.
 That test also showed a shared file put back beside a journal that the unanswered call had begun. The journal is now set aside too.
 
-## Where no image holds the file
+## An undo log was tried, and taken out
 
-An unanswered write was still made twice in a constructor, in the first two calls to open and close a file, and in a file of over 64 MB. So it was [in a task](F13-native-readers.md).
+It was for where no image holds the file: a constructor, the first two calls to open and close it, a file of over 64 MB, and [a task](F13-native-readers.md). Ahead of each write by native code to a file that it had locked,
+the length of the file and each block that was first overwritten were saved among the step's inputs. The next attempt applied them backwards. By hand, h5py and DuckDB were exact through 56 kills at random moments.
 
-A step now keeps an *undo log* for a file that its native code opens for reading and writing, and locks whole (`crates/python/src/claims/undo.rs`). Ahead of a write, the length of the file and each block of 64 KB that is
-first overwritten are saved among the step's inputs. The next attempt applies them backwards before it begins (`_worker/snapshots/undo.py`), if a claim shows that nobody else has written. A file of up to 64 MB is first copied aside.
-
-An undo would lose rows if the next attempt then left them out. So a step gives up its logs, and is as it was before, once it does anything that could tell it to: its native code writes another file, maps one or sends a message,
-or a task uses `unrecorded`. It also does when it makes a call or yields an item [after a write](K254-undo-took-back-what-was-told.md), and when Python code changes the file.
-And it does once it [reads another file natively, removes one or runs a command](K253-undo-erased-rows.md).
-
-The tests are `first_writes_to_a_locked_file_are_undone.py` and `unanswered_call_writes_a_large_file_twice.py`. By hand, h5py and DuckDB were exact through 56 kills at random moments: in tasks, constructors and first calls,
-with the file kept open or opened each time, and with files of over 64 MB. Six tasks that shared one file through a node's death lost no row.
-
-It costs a save for each new file or block, and the claim's system calls. In one run on a busy machine, a task that made a small HDF5 file took 3.3 ms and not 1.4, and 5,000 small data sets took 0.91 s and not 0.55.
-The file keeps the extended attribute `user.upwell.undo`.
+But it took for granted that a replay can make the same writes again, and what native code reads or draws is not recorded. So it [erased rows whose source had gone](K253-undo-erased-rows.md),
+and [took back what others had been told](K254-undo-took-back-what-was-told.md). To give up the log at any other native read, command, removal or call mended those programs, and one that lost a row was still easy to write.
+Lost rows are worse than repeated ones. It also made scattered writes to an HDF5 file some twenty times slower.
 
 ## Still open
 
 An unanswered call's writes are still made twice in these cases.
 
 - Another process has used the file since the image. No restore can part the two's writes, so that stays.
-- Another process keeps a lock on it for over a minute, as one on a frozen node may.
-- No image holds the file, and it has no undo log: it is mapped, its lock is shared, over 24 MB of it were overwritten, its file system has no extended attributes, or the log was given up as above.
+- Another process keeps a lock on it for over a minute, as one on a frozen node may. There is a warning.
+- The file has over 64 MB: `unanswered_call_writes_a_large_file_twice.py`. If it is kept locked, there is a warning.
+- The constructor had not ended: `first_writes_to_a_locked_file_are_undone.py`.
+- The file is closed by each call and this was one of the first two that wrote to it.
 
 An actor with threads writes again, or dies in its replay, if it has a large or shared file, opens one in a method and dies within seconds, or opens and closes it in each call: `threaded_actor_reopens_a_locked_file.py`.
-To put a shared file back would undo answered calls for as long as the replay took, while others can read and write it.
-The undo log was tried in its calls, answered ones too, and that program still had seven rows for four. Each call's log comes only as that call is replayed, so the first cannot be undone ahead of the later ones.
+To put a shared file back would undo answered calls for as long as the replay took, while others can read and write it. With the undo log that program still had seven rows for four.
 
 A frozen process keeps its lock, so its successor waits, with a warning, until it wakes or ends.

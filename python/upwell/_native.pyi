@@ -1007,41 +1007,6 @@ def take_brief_locks() -> list[tuple[str, bool]]:
 def has_only_changes_of(path: str, tenure: int) -> bool:
     """Whether the file and its journals are empty, or as the process that had this tenure left them."""
 
-@final
-class UndoLog:
-    """What native code has overwritten in the files that it locks. Each is for the calling thread's step."""
-
-    @staticmethod
-    def begin(descriptor: int, is_flock: bool) -> bool:
-        """For a file that was locked before the step began."""
-    @staticmethod
-    def take_past() -> list[bytes]:
-        """The entries of earlier attempts, from where this one begins."""
-    @staticmethod
-    def end_past() -> None:
-        """No later attempt is given them."""
-    @staticmethod
-    def tenure_of(path: str) -> int | None: ...
-    @staticmethod
-    def has_only_changes_of(path: str, tenure: int, has_journals: bool) -> bool: ...
-    @staticmethod
-    def undo(path: str, tenure: int, part: int, end: int, act: Callable[[], object]) -> None:
-        """Has the claim account for what `act` does to that part, as far as `end`."""
-    @staticmethod
-    def leave_out_step() -> None:
-        """Nothing that it has written, or will, is undone."""
-    @staticmethod
-    def note_marker(has_marker: bool) -> None:
-        """As `Recorder.save` does, which a replay does not call."""
-    @staticmethod
-    def stop() -> None:
-        """No step begins any more."""
-    @staticmethod
-    def suspend() -> None:
-        """For an image. What is overwritten after that is logged anew."""
-    @staticmethod
-    def resume(is_restored: bool) -> None: ...
-
 def birth_ns(fd: int) -> int | None: ...
 def image_index(image: Buffer) -> Written: ...
 def image_lacks(requirements: bytes, substitutes: Sequence[tuple[str, str]] = ()) -> list[str]:

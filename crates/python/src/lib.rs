@@ -43,7 +43,7 @@ mod _native {
         batch::Batch,
         caller::Caller,
         capturer::{Capturer, Holdings},
-        claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks, undo::UndoLog},
+        claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         host::{SessionLost, ShardQuarantinedError},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{

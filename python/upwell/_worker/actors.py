@@ -16,7 +16,7 @@ from upwell import _futures
 from upwell._as_ray import has_own_recovery
 from upwell._extras import is_async
 from upwell._interface import ActorSettings, decode, description_of, method_of
-from upwell._native import Noise, Recorder, Restore, Run, UndoLog
+from upwell._native import Noise, Recorder, Restore, Run
 from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._serialization import forwarded
@@ -136,8 +136,6 @@ class HostedActor:
             session, is_recorded = self._loaded.attachment.session, not self.settings.keeps_no_history
             self.background = Background(session, self.driver, self.cls.__name__, self._past, is_recorded=is_recorded)
             self._past.clear()
-            if self._instance is not None:  # No call of its is run again by itself.
-                UndoLog.stop()
         return self.background
 
     def begin_exit(self) -> None:

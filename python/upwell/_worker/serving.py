@@ -22,7 +22,6 @@ from upwell._native import (
     Run,
     Session,
     SessionLost,
-    UndoLog,
     adopt,
 )
 from upwell._process import process, thread
@@ -204,13 +203,9 @@ class Worker:
                     function = thread.function = loaded.target
                     thread.attachment, captures = loaded.attachment, loaded.captures
                     self._output.driver = run.driver
-                    if run.replaying:
-                        self.snapshots.undo.begin_step(run)
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
-                    if run.replaying or self.snapshots.locked_files.files:
-                        self.snapshots.undo.begin_step(run)
                     if maps.paths:
                         maps.begin_call()
                     if process.actor.midway is not None:
@@ -304,10 +299,7 @@ class Worker:
         actor = self._become_actor(run, adopt(run.code_id), run.code())
         positional, keywords = unpack(args, needed)
         with self.snapshots.locked_files.constructing(actor):
-            self.snapshots.undo.begin_step(run)
             actor.construct(*positional, **keywords)
-        if actor.background:
-            UndoLog.stop()
         self._output.owner = actor.settings.description or self._output.owner
 
     def _restore(self, order: Restore) -> None:

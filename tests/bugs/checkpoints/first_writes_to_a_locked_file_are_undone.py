@@ -1,6 +1,6 @@
-# Bug K12: fixed.
+# Bug K12: open.
 """A library locks a file, adds a row and closes it. It is killed just then, in a constructor, in an actor's first call
-and in a task. No image held the file, so each row was written twice. Each should be there once.
+and in a task. No image holds the file, so each row is written twice. Each should be there once.
 
 A task that has noted the row as done, where no replay is given the past, must not lose it."""
 

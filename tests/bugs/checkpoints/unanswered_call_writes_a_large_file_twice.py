@@ -1,6 +1,6 @@
-# Bug K12: fixed.
+# Bug K12: open.
 """A library has locked a file that is too large for an image, and its actor dies in a call that has written. That write
-stayed, and was made again. It should be there once."""
+stays, and is made again. It should be there once."""
 
 from harness import *
 from _tools import *

@@ -1,6 +1,6 @@
-# Bug K253: open.
+# Bug K253: fixed.
 """A task's library opens a source for writing too, and copies a row from it into a locked file, unless that has it.
-Another process removes the source, and the worker dies. The next attempt undoes the write. Right: the row is there."""
+Another process removes the source, and the worker dies. The next attempt undid the write. Right: the row is there."""
 
 import ctypes
 import fcntl

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{arch::naked_asm, process, ptr};
 
 use super::detours::{divert, path_of};
-use super::{CLAIMANT_PID, is_whole_write_lock, with_locked};
+use super::{CLAIMANT_PID, with_locked};
 use crate::noise::writes;
 
 const MAX_NOTED: usize = 64;
@@ -54,9 +54,15 @@ extern "C" fn enter<const CALL: c_long>() {
 extern "C" fn handle<const CALL: c_long>(descriptor: i32, command: i32, argument: usize, caller: usize) -> c_long {
     // SAFETY: this is all that the function would have done with its arguments.
     let outcome = unsafe { libc::syscall(CALL, descriptor, command, argument) };
-    let is_exclusive = || match CALL {
-        libc::SYS_flock => command & libc::LOCK_EX != 0,
-        _ => is_whole_write_lock(command, argument),
+    let is_exclusive = || match (CALL, command) {
+        (libc::SYS_flock, _) => command & libc::LOCK_EX != 0,
+        (_, libc::F_SETLK | libc::F_SETLKW | libc::F_OFD_SETLK | libc::F_OFD_SETLKW) => {
+            // SAFETY: the kernel has just read such a request there.
+            let lock = unsafe { ptr::with_exposed_provenance::<libc::flock>(argument).read_unaligned() };
+            (lock.l_type.into(), lock.l_whence.into(), lock.l_start, lock.l_len)
+                == (libc::F_WRLCK, libc::SEEK_SET, 0, 0)
+        }
+        _ => false,
     };
     if outcome == 0 && is_exclusive() && CLAIMANT_PID.load(Relaxed) == process::id() {
         note(descriptor, CALL == libc::SYS_flock, caller);

@@ -5,7 +5,6 @@
 
 use std::ffi::{CStr, c_long};
 use std::io::{Cursor, Write};
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{mem::MaybeUninit, process, ptr, slice};
 
@@ -14,9 +13,7 @@ use libc::{SYS_write, SYS_writev};
 use rustix::fd::BorrowedFd;
 use rustix::fs::{CWD, FileType, Mode, OFlags, fcntl_getfl, fstat, open, readlinkat_raw, tell};
 
-use super::undo::{self, Change};
 use super::{CLAIMANT_PID, CLAIMS, with_locked};
-use crate::noise::is_steps_doing;
 
 type Arguments = [usize; 4];
 
@@ -81,24 +78,13 @@ fn under_claim(number: c_long, arguments: Arguments, call: &dyn Fn() -> c_long) 
         libc::SYS_rename => ([path(0), path(1)], None),
         _ => ([path_of(arguments[0] as i32, &mut buffer)?, b""], descriptor(arguments[0])),
     };
-    let (overwritten, end) = file.and_then(|it| reach_of(number, it, arguments)).unwrap_or((0..i64::MAX, i64::MAX));
-    let change = Change { paths, file, overwritten, end };
-    let make = || note_in_claims(&change, call);
-    let outcome = undo::make_change(&change, &|| make().unwrap_or_else(call)).or_else(make);
-    if outcome.is_none() && (file.is_none() || arguments[0] as i32 > libc::STDERR_FILENO) && is_steps_doing() {
-        undo::handle_lasting_act();
-    }
-    outcome
-}
-
-fn note_in_claims(&Change { paths, end, .. }: &Change, call: &dyn Fn() -> c_long) -> Option<c_long> {
     with_locked(&CLAIMS, |claims| {
         let mut is_claimed = false;
         for claim in claims.iter_mut() {
             let parts = claim.parts_among(&paths);
             if parts.contains(&true) {
                 is_claimed = true;
-                claim.begin_change(parts, end);
+                claim.begin_change(parts, file.and_then(|it| end_of(number, it, arguments)).unwrap_or(i64::MAX));
             }
         }
         let outcome = is_claimed.then(call)?;
@@ -118,18 +104,11 @@ pub fn path_of(descriptor: i32, buffer: &mut [MaybeUninit<u8>]) -> Option<&[u8]>
     Some(readlinkat_raw(CWD, CStr::from_bytes_until_nul(&link).ok()?, buffer).ok()?.0)
 }
 
-/// What a call may overwrite, and how far into the file it may write.
-fn reach_of(number: c_long, file: BorrowedFd, [_, second, third, fourth]: Arguments) -> Option<(Range<i64>, i64)> {
+/// How far into the file a call may write.
+fn end_of(number: c_long, file: BorrowedFd, [_, second, third, fourth]: Arguments) -> Option<i64> {
     let bytes = match number {
-        libc::SYS_ftruncate => return second.try_into().ok().map(|end| (end..i64::MAX, end)),
-        libc::SYS_fallocate => {
-            let (start, end) = (third.try_into().ok()?, third.checked_add(fourth)?.try_into().ok()?);
-            return Some(match second as i32 & !libc::FALLOC_FL_KEEP_SIZE {
-                0 => (0..0, end),
-                libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => (start..end, end),
-                _ => (start..i64::MAX, end),
-            });
-        }
+        libc::SYS_ftruncate => return second.try_into().ok(),
+        libc::SYS_fallocate => return third.checked_add(fourth)?.try_into().ok(),
         libc::SYS_write | libc::SYS_pwrite64 => third,
         _ => {
             let count = usize::try_from(third as i32).ok().filter(|count| *count > 0)?;
@@ -143,5 +122,5 @@ fn reach_of(number: c_long, file: BorrowedFd, [_, second, third, fourth]: Argume
         libc::SYS_pwrite64 | libc::SYS_pwritev => fourth.try_into().ok()?,
         _ => tell(file).ok()?.try_into().ok()?,
     };
-    start.checked_add(bytes.try_into().ok()?).map(|end| (start..end, end))
+    start.checked_add(bytes.try_into().ok()?)
 }

@@ -9,7 +9,6 @@ mod brief_locks;
 #[cfg(target_arch = "x86_64")]
 mod detours;
 mod record;
-pub mod undo;
 
 /// No other processor has images.
 #[cfg(not(target_arch = "x86_64"))]
@@ -53,15 +52,6 @@ fn with_locked<S, T>(state: &Mutex<S>, act: impl FnOnce(&mut S) -> T) -> T {
     }
 }
 
-/// Of the arguments of a call to `fcntl`.
-pub fn is_whole_write_lock(command: i32, argument: usize) -> bool {
-    [libc::F_SETLK, libc::F_SETLKW, libc::F_OFD_SETLK, libc::F_OFD_SETLKW].contains(&command) && argument != 0 && {
-        // SAFETY: these commands are given such a request.
-        let lock = unsafe { ptr::with_exposed_provenance::<libc::flock>(argument).read_unaligned() };
-        (lock.l_type.into(), lock.l_whence.into(), lock.l_start, lock.l_len) == (libc::F_WRLCK, libc::SEEK_SET, 0, 0)
-    }
-}
-
 #[pyfunction]
 #[pyo3(signature = (path, *, is_mapped = false, tenure = None))]
 pub fn claim_file(path: PathBuf, is_mapped: bool, tenure: Option<i64>) -> i64 {
@@ -72,14 +62,10 @@ pub fn claim_file(path: PathBuf, is_mapped: bool, tenure: Option<i64>) -> i64 {
         });
         claims[place].renew(is_mapped, tenure)
     });
-    watch_changes();
-    tenure
-}
-
-fn watch_changes() {
     static DETOURS: Once = Once::new();
     CLAIMANT_PID.store(process::id(), Relaxed);
     DETOURS.call_once(detours::install);
+    tenure
 }
 
 #[pyfunction]

@@ -10,9 +10,8 @@ use rustix::io::{Errno, pread, pwrite};
 
 /// The *parts* of a file are itself and its journals, as in `locked_files.py`.
 const SUFFIXES: [&str; PARTS] = ["", ".wal", "-wal", "-shm", "-journal"];
-pub const PARTS: usize = 5;
+const PARTS: usize = 5;
 const ATTRIBUTE: &str = "user.upwell.claim";
-const UNDO_ATTRIBUTE: &str = "user.upwell.undo";
 const HEADER_WORDS: usize = 3;
 const STAMP_WORDS: usize = 4;
 const RECORD_BYTES: usize = 8 * (HEADER_WORDS + PARTS * STAMP_WORDS);
@@ -39,7 +38,7 @@ struct Record {
 
 impl Record {
     /// A part may be shorter than it was noted to be, after a power cut. An empty one has nothing to lose.
-    fn accounts_for(&self, found: &[Stamp]) -> bool {
+    fn accounts_for(&self, found: &[Stamp; PARTS]) -> bool {
         self.stamps.iter().zip(found).enumerate().all(|(part, (noted, found))| {
             let is_unread = found.read_ns == noted.read_ns || noted.bytes == 0;
             let is_cut_short = found.bytes <= noted.coming_bytes
@@ -71,9 +70,8 @@ impl Record {
 
 pub struct Claim {
     parts: [PathBuf; PARTS],
-    attribute: &'static str,
     /// Has the record, if the file system has no extended attributes.
-    beside: Option<PathBuf>,
+    beside: PathBuf,
     record: Record,
 }
 
@@ -84,30 +82,7 @@ impl Claim {
             path.with_file_name(OsString::from_iter(name))
         };
         let record = Record { tenure: now_ns(), ..Record::default() };
-        let (parts, beside) = (SUFFIXES.map(|suffix| named("", suffix)), Some(named(".", ".upwell-claim")));
-        Claim { parts, attribute: ATTRIBUTE, beside, record }
-    }
-
-    /// A step's, apart from any that an image has. Tasks write many files, so it leaves none of its own beside them.
-    pub fn for_undo(path: &Path) -> Self {
-        Claim { attribute: UNDO_ATTRIBUTE, beside: None, ..Claim::new(path) }
-    }
-
-    pub fn can_be_stored(&self) -> bool {
-        getxattr(self.path(), self.attribute, &mut [0; RECORD_BYTES]) != Err(Errno::NOTSUP)
-    }
-
-    pub fn part(&self, place: usize) -> &Path {
-        &self.parts[place]
-    }
-
-    /// With the file as it is now.
-    pub fn adopt(&mut self, tenure: i64) {
-        (self.record.tenure, self.record.stamps) = (tenure, self.stamps());
-    }
-
-    pub fn stored_tenure(&self) -> Option<i64> {
-        self.load().map(|record| record.tenure)
+        Claim { parts: SUFFIXES.map(|suffix| named("", suffix)), beside: named(".", ".upwell-claim"), record }
     }
 
     pub fn path(&self) -> &Path {
@@ -151,13 +126,8 @@ impl Claim {
     }
 
     pub fn has_only_changes_of(&self, tenure: i64) -> bool {
-        self.accounts_for_parts(tenure, PARTS)
-    }
-
-    /// For the first so many.
-    pub fn accounts_for_parts(&self, tenure: i64, count: usize) -> bool {
         let record = self.load().filter(|record| record.tenure == tenure);
-        record.unwrap_or_default().accounts_for(&self.stamps()[..count])
+        record.unwrap_or_default().accounts_for(&self.stamps())
     }
 
     fn look(&mut self) {
@@ -185,18 +155,16 @@ impl Claim {
     fn store(&mut self) {
         self.record.made_ns = now_ns();
         let bytes = self.record.encode();
-        if setxattr(self.path(), self.attribute, &bytes, XattrFlags::empty()) == Err(Errno::NOTSUP)
-            && let Some(beside) = &self.beside
-        {
+        if setxattr(self.path(), ATTRIBUTE, &bytes, XattrFlags::empty()) == Err(Errno::NOTSUP) {
             let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            _ = open(beside, flags, Mode::from_raw_mode(0o666)).and_then(|file| pwrite(file, &bytes, 0));
+            _ = open(&self.beside, flags, Mode::from_raw_mode(0o666)).and_then(|file| pwrite(file, &bytes, 0));
         }
     }
 
     fn load(&self) -> Option<Record> {
         let mut bytes = [0; RECORD_BYTES];
-        let count = match getxattr(self.path(), self.attribute, &mut bytes) {
-            Err(Errno::NOTSUP) => open(self.beside.as_ref()?, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
+        let count = match getxattr(self.path(), ATTRIBUTE, &mut bytes) {
+            Err(Errno::NOTSUP) => open(&self.beside, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
                 .and_then(|file| pread(file, &mut bytes, 0)),
             outcome => outcome,
         };
@@ -212,6 +180,6 @@ fn is_same_folder(one: Option<&Path>, other: Option<&Path>) -> bool {
     identity(one) == identity(other)
 }
 
-pub fn now_ns() -> i64 {
+fn now_ns() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
 }

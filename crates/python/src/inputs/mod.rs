@@ -28,7 +28,7 @@ pub fn record_for(worker: &Arc<client::Session>) {
 }
 
 /// None in a driver.
-pub fn recorder() -> Option<client::Recorder<'static>> {
+fn recorder() -> Option<client::Recorder<'static>> {
     let session = WORKER.get().map(Arc::as_ref);
     (session.is_some() || OwnTape::is_mounted()).then_some(client::Recorder(session))
 }
@@ -171,7 +171,6 @@ impl Recorder {
     #[staticmethod]
     #[pyo3(signature = (*, waits=true, has_marker=false))]
     fn save(py: Python, waits: bool, has_marker: bool) -> PyResult<()> {
-        crate::claims::undo::note_marker(has_marker);
         recorder().map_or(Ok(()), |it| it.save(&Interpreter::new(py), waits, has_marker)).or_raise()
     }
 

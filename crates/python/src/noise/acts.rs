@@ -13,7 +13,6 @@ pub static SOCKET_MODULES_CODE: OnceLock<Range<usize>> = OnceLock::new();
 pub fn handle_send(caller: usize) {
     if !SOCKET_MODULES_CODE.get().is_some_and(|code| code.contains(&caller)) {
         footprint::note_act();
-        crate::claims::undo::handle_lasting_act();
     }
 }
 

@@ -11,12 +11,9 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 use pyo3::ffi;
-use rustix::fd::BorrowedFd;
-use rustix::fs::{AtFlags, CWD, statat};
 use upwell_client::footprint;
 
 use super::{acts, former_pids, guard, reads, writes};
-use crate::claims::{is_whole_write_lock, undo};
 
 const MAX_CALLERS: usize = 256;
 
@@ -62,9 +59,6 @@ pub enum Function {
     Send,
     Kill,
     Raise,
-    Flock,
-    Fcntl,
-    Map,
     /// One whose every call is a draw.
     Generator,
 }
@@ -106,12 +100,6 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
             }
             return footprint::note_act();
         }
-        Function::Map
-            if arguments[2] as c_int & libc::PROT_WRITE != 0 && arguments[3] as c_int & libc::MAP_SHARED != 0 =>
-        {
-            return undo::handle_writable_map(arguments[4] as c_int);
-        }
-        Function::Map if !is_ignored() => return undo::note_source(undo::status_of(arguments[4] as c_int)),
         _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
         Function::Send if !is_ignored() => return acts::handle_send(caller),
         Function::Kill => {
@@ -129,16 +117,11 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         Function::OpenStream => Some((arguments[0], flags_of_mode(arguments[1]))),
         _ => None,
     };
-    if let Some((path, flags)) = opened.filter(|_| !is_ignored())
-        && let Some(path) = text_at(path).filter(|path| reads::note(path, flags))
-    {
-        let folder = Some(arguments[0] as c_int).filter(|it| matches!(function, Function::OpenAt) && *it >= 0);
-        // SAFETY: it is only asked about, during a call that was given it.
-        let folder = folder.map_or(CWD, |it| unsafe { BorrowedFd::borrow_raw(it) });
-        undo::note_source(statat(folder, path, AtFlags::empty()).ok());
+    if let Some((path, flags)) = opened.filter(|_| !is_ignored()) {
+        text_at(path).inspect(|path| reads::note(path, flags));
     }
     // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
-    let counts = is_steps_doing;
+    let counts = || !is_ignored() && is_pythons_thread();
     let draw = |flags: usize| if flags as u32 == 0 { MADE_NOISE | MAY_HAVE_POOL } else { MADE_NOISE };
     let mut deeds = match function {
         Function::GetRandom => draw(arguments[2]),
@@ -150,12 +133,6 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         }
         Function::Close | Function::CloseStream if (writes::has_updated() || writes::holds_lock()) && counts() => {
             return writes::handle_close();
-        }
-        Function::Flock if arguments[1] as c_int & libc::LOCK_EX != 0 && counts() => {
-            return undo::handle_lock(arguments[0] as c_int, true);
-        }
-        Function::Fcntl if is_whole_write_lock(arguments[1] as c_int, arguments[2]) && counts() => {
-            return undo::handle_lock(arguments[0] as c_int, false);
         }
         Function::Generator => MADE_NOISE,
         _ => return,
@@ -171,10 +148,6 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         caller.deeds.fetch_or(deeds, Relaxed);
         HAS_NEWS.store(true, Relaxed);
     }
-}
-
-pub fn is_steps_doing() -> bool {
-    !is_ignored() && is_pythons_thread()
 }
 
 fn is_pythons_thread() -> bool {
@@ -207,7 +180,6 @@ fn handle_open(path: usize, flags: c_int) -> u8 {
     if is_write && path != c"/dev/null" {
         footprint::note_act(); // It may leave the file empty, or write to it by a map.
     }
-    undo::handle_open(path, flags);
     let is_update = is_write && writes::note(path, flags & libc::O_TRUNC != 0);
     if is_update || [c"/dev/urandom", c"/dev/random"].contains(&path) { MADE_NOISE } else { 0 }
 }

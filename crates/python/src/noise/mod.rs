@@ -24,7 +24,6 @@ use upwell_client::Outgoing;
 use upwell_protocol::Digest;
 
 use self::addresses::Address;
-pub use self::draws::is_steps_doing;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 pub use self::rebinding::past_stub;
 use crate::payload::Source;
@@ -88,7 +87,6 @@ fn digest_without_addresses(payload: &Outgoing) -> Digest {
 /// For the arguments of a call, or an item. The process may be a restored one when this returns.
 pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
     look_at(payload);
-    crate::claims::undo::handle_output();
     TAKE_SAVEPOINT.get().filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(payload.py()).map(drop))
 }
 
@@ -160,7 +158,6 @@ impl Noise {
     fn take_at_reply() -> bool {
         let is_noisy = Self::take();
         writes::forget();
-        crate::claims::undo::forget_sources();
         is_noisy || COLLECTOR_CALLS.load(Relaxed)
     }
 

@@ -11,17 +11,14 @@ const USERS_FOLDERS: [&[u8]; 2] = [b"/dev/shm/", b"/usr/src/"];
 
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 
-/// Returns whether it is an input.
-pub fn note(path: &CStr, flags: c_int) -> bool {
+pub fn note(path: &CStr, flags: c_int) {
     let path = path.to_bytes();
     let is_in = |folder: &&[u8]| path.starts_with(folder);
     let is_installed = PACKAGES_FOLDERS.iter().any(|folder| path.windows(folder.len()).any(|part| part == *folder));
     let is_input = !is_installed && (USERS_FOLDERS.iter().any(is_in) || !MACHINES_FOLDERS.iter().any(is_in));
-    let is_read = is_input && flags & (libc::O_ACCMODE | libc::O_DIRECTORY) == libc::O_RDONLY;
-    if is_read {
+    if is_input && flags & (libc::O_ACCMODE | libc::O_DIRECTORY) == libc::O_RDONLY {
         HAS_NEWS.store(true, Relaxed);
     }
-    is_read
 }
 
 /// Returns whether there had been any.

@@ -46,7 +46,7 @@ macro_rules! stub {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 42] = [
+static STUBS: [Stub; 39] = [
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
@@ -82,9 +82,6 @@ static STUBS: [Stub; 42] = [
     stub!(C, c"sendmmsg", Send),
     stub!(C, c"kill", Kill),
     stub!(C, c"raise", Raise),
-    stub!(C, c"flock", Flock),
-    stub!(C, c"fcntl", Fcntl),
-    stub!(C, c"mmap", Map),
     stub!(C, c"arc4random", Generator),
     stub!(C, c"arc4random_buf", Generator),
     stub!(C, c"arc4random_uniform", Generator),

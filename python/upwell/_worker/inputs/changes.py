@@ -16,7 +16,6 @@ import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from upwell._native import UndoLog
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded
 from upwell._worker.inputs import disks, entropy, folders, handles, made, outside, questions
@@ -139,8 +138,6 @@ def _changing(real: Any, name: str) -> Any:
         if not (asker := outside.asker()):
             outside.note_stray_change()
             return real(*args, **keywords)
-        if name not in ("mkdir", "makedirs"):  # An undo would lose this change, or the rows of a file that it removes.
-            UndoLog.leave_out_step()
         first = args[0] if args else next((keywords[key] for key in _FIRST_KEYWORDS if key in keywords), None)
         second = args[1] if args[1:] else next((keywords[key] for key in _SECOND_KEYWORDS if key in keywords), None)
         folder = keywords.get("dir_fd", keywords.get("dst_dir_fd"))

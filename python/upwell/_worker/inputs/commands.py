@@ -22,7 +22,7 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._native import Recorder, UndoLog
+from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import branches, disks, entropy, handles, locations, markers, outside, room, sites
@@ -116,7 +116,6 @@ class _Watch:
         self._options = options
         self._before: dict[str, Any] = {}
         self._positions: dict[str, int] = {}
-        UndoLog.leave_out_step()  # It may remove all that a replay could make those writes from.
 
     def _files(self) -> Iterator[tuple[str, int]]:
         for stream in "stdin", "stdout", "stderr":

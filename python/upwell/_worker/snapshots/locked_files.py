@@ -34,9 +34,9 @@ if TYPE_CHECKING:
     from upwell._worker.actors import HostedActor
 
 MAX_CARRIED_BYTES = 64 << 20
-JOURNALS = ".wal", "-wal", "-shm", "-journal"
 
 _SQLITE = b"SQLite format 3\0"
+_JOURNALS = ".wal", "-wal", "-shm", "-journal"
 _LOCK = re.compile(rb"^lock:\s+\d+: (FLOCK|POSIX|OFDLCK)\s+\w+\s+(READ|WRITE) \S+ \S+ (\d+) (\d+|EOF)$", re.MULTILINE)
 _LOCK_TICK_S = 0.02
 _QUIET_TICKS = 250
@@ -172,7 +172,7 @@ def _unrecorded_files() -> list[File]:
 
 
 def with_journals(paths: list[str]) -> set[str]:
-    return {path + suffix for path in paths for suffix in ("", *JOURNALS)}
+    return {path + suffix for path in paths for suffix in ("", *_JOURNALS)}
 
 
 def _find() -> list[File]:
@@ -206,10 +206,6 @@ class LockedFiles:
     def __init__(self) -> None:
         self.files: list[File] = []
         """As they were at the last image."""
-        self.large: list[File] = []
-        """Those of them that it keeps to itself, and that no image carries. Each call logs what it overwrites there."""
-        self.outrun: set[str] = set()
-        """The large ones that a restore has found changed, until the next call has undone that."""
         self._contents: dict[str, mmap.mmap] = {}
         self._journals: set[str] = set()
         """Those that there were not, and that an unanswered call may therefore have begun."""
@@ -254,7 +250,6 @@ class LockedFiles:
         keep_claims(list(dict.fromkeys(path for paths in reversed(self._claimed) for path in paths)))
         self._held = {} if is_debugging() else {it.path: it for it in _claimable(files)}
         self._tenures = {path: claim_file(path, is_mapped=hide_map(it)) for path, it in self._held.items()}
-        self.large = [it for it in self._held.values() if not it.is_carried and not _is_mapped(it)]
         _once_locked.update(self._held)
         may_lend = not process.is_script and any(it.is_carried for it in self._held.values())
         Noise.set_holds_lock(may_lend or bool(self.lent))
@@ -315,7 +310,7 @@ class LockedFiles:
                 with _opened_for_update(file) as descriptor:
                     put_back(file.path, descriptor, saved[file.path])
             elif file.is_owned and file.has_changed():
-                self.outrun.add(file.path)
+                warn(file.path, "is too large to be put back, so it may have part of an unanswered call in it")
             if file.is_reopened:
                 fcntl.fcntl(file.descriptor, fcntl.F_SETFL, file.flags)
                 os.lseek(file.descriptor, file.position, os.SEEK_SET)
@@ -343,15 +338,12 @@ def _claimable(files: list[File]) -> list[File]:
     return [it for it in files if it.is_owned and it.is_updated and it.locks]
 
 
-def _is_mapped(file: File) -> bool:
-    with io.FileIO("/proc/self/maps") as table:
-        return bool(re.search(rb" rw-s .* %s$" % re.escape(os.fsencode(file.path)), table.readall(), re.MULTILINE))
-
-
 def hide_map(file: File) -> bool:
     """Has this process read a file that it maps without leaving a date. Returns whether any other would leave one."""
+    with io.FileIO("/proc/self/maps") as table:
+        is_mapped = re.search(rb" rw-s .* %s$" % re.escape(os.fsencode(file.path)), table.readall(), re.MULTILINE)
     with contextlib.suppress(OSError):  # It is another user's.
-        if _is_mapped(file) and not os.statvfs(file.descriptor).f_flag & os.ST_NOATIME:
+        if is_mapped and not os.statvfs(file.descriptor).f_flag & os.ST_NOATIME:
             fcntl.fcntl(file.descriptor, fcntl.F_SETFL, file.flags | os.O_NOATIME)
             return True
     return False
@@ -465,7 +457,7 @@ def put_back(path: str, descriptor: int, saved: bytes) -> None:
         if (found := file.read()) == saved:
             return
         if found:
-            with io.BufferedWriter(io.FileIO(place_aside(path), "x")) as copy:
+            with io.BufferedWriter(io.FileIO(_place_aside(path), "x")) as copy:
                 copy.write(found)
         file.seek(0)
         file.write(saved)
@@ -475,10 +467,10 @@ def put_back(path: str, descriptor: int, saved: bytes) -> None:
 
 def remove(paths: set[str]) -> None:
     for path in filter(os.path.isfile, sorted(paths, reverse=True)):
-        shutil.move(path, place_aside(path))
+        shutil.move(path, _place_aside(path))
 
 
-def place_aside(path: str) -> str:
+def _place_aside(path: str) -> str:
     """A claim goes by sizes and dates, which another process could have left as they were."""
     folder = os.path.join(tempfile.gettempdir(), "upwell-undone-*")
     warn(path, f"has been put back as it was before the calls that are run again. What it held is kept in {folder}")

@@ -33,7 +33,6 @@ from upwell._worker.snapshots.own_process import OwnProcess
 from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
 from upwell._worker.snapshots.pools import Pools
 from upwell._worker.snapshots.shared_files import SharedFiles
-from upwell._worker.snapshots.undo import Undo
 from upwell._worker.snapshots.writing import Declined, Header, Writing
 
 if TYPE_CHECKING:
@@ -85,8 +84,7 @@ class Snapshotter:
         self.open_files = OpenFiles()
         self.locked_files = LockedFiles()
         self._scratch = scratch.Candidates()
-        self.undo = Undo(self.locked_files)
-        process.snapshot_hooks += self.undo, self.open_files, SharedFiles(self.locked_files), self.locked_files
+        process.snapshot_hooks += self.open_files, SharedFiles(self.locked_files), self.locked_files
         self._large_inputs = substitutes.LargeInputs()
         process.snapshot_hooks += self._large_inputs, Limits(), Pools(), OwnProcess()
         if self.capturer.saves:
@@ -365,10 +363,7 @@ class Snapshotter:
         subject, self._is_capturing = _subject(run), True
         try:
             with unrecorded(), native_reads.unseen():
-                is_restored = self._capture(subject, run, cursor, is_rehearsal)
-            if is_restored and run:
-                self.undo.go_on(run)
-            return is_restored
+                return self._capture(subject, run, cursor, is_rehearsal)
         except Exception as reason:  # Whatever it is, the code that was interrupted must not meet it.
             self._pace.restart()
             self._decline(subject, run, reason)
