@@ -303,6 +303,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
 - [R292](bugs/R292-moved-actor-calls-itself.md): an actor that had moved, with an open call to itself, could not call itself again.
 - [R312](bugs/R312-empty-handler-cost-an-image.md): a signal's handler that did nothing cost an image.
+- [R313](bugs/R313-draw-after-joblib.md): a task's draw after joblib's work differed in its replay.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**

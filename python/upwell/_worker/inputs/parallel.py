@@ -17,7 +17,8 @@ from typing import Any
 import cloudpickle
 
 from upwell._native import Noise, Recorder
-from upwell._recording import recall, record, unrecorded
+from upwell._process import process
+from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import branches, disks, outside, sites
 from upwell._worker.overlap.spawning import here
@@ -52,8 +53,15 @@ def _adapt(module: Any) -> None:
 
 
 def _all_at_once(site: int, outputs: Iterator[Any]) -> Iterator[Any]:
+    from upwell._worker import randomness  # That imports this package.
+
+    chosen = randomness.chosen()
     yield next(outputs)  # This only says that the work has begun.
-    yield from _as_before(site, list(outputs))
+    results = list(outputs)
+    # To pickle a piece such as `np.random.normal` reads the generator's state, at no fixed point among the draws.
+    for generator in () if process.actor else sorted(randomness.chosen() - chosen, key=lambda it: it.name):
+        generator.keep_to_first_state(site_of(site, generator.name))
+    yield from _as_before(site, results)
 
 
 def _as_before(site: int, results: list[Any]) -> Any:

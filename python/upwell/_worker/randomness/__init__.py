@@ -87,6 +87,10 @@ def end_task() -> None:
         drawn.pop().begin_anew()
 
 
+def chosen() -> set[Generator]:
+    return {it for it in _generators.values() if it.chosen_stream()}
+
+
 def names() -> dict[int, Any]:
     """By its `id`, how to pickle each generator by name. An actor may refer to one: `self.draw = random.random`."""
     return {id(generator.instance): (_instance, (name,)) for name, generator in _generators.items()}

@@ -7,13 +7,14 @@ tell one random state from another, so each branch of a task has its own, and a 
 from __future__ import annotations
 
 import abc
+import pickle
 import sys
 import threading
 from typing import Any
 
 from upwell._native import GeneratorGuard, Recorder
 from upwell._process import process
-from upwell._recording import site_of
+from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import branches, entropy, importing, sites
 from upwell._worker.overlap.spawning import here
 
@@ -183,6 +184,17 @@ class Generator(abc.ABC):
                 return None, self.get_state(), self._stream.is_chosen
             finally:
                 self.guard.unmark()
+
+    def keep_to_first_state(self, site: int) -> None:
+        """For one that is chosen, after threads have raced for it. A replay goes on from where the first run did."""
+        if past := recall(site):
+            with self._lock, unrecorded():
+                self.guard.mark()
+                self.set_state(pickle.loads(past[0]))
+        else:
+            with unrecorded():
+                state = pickle.dumps(self.save()[1])
+            record(site, state)
 
     def watch(self, module: Any, name: str) -> Any:
         """For a function that sets or reads the state. Returns what stands in for it."""
