@@ -301,6 +301,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R271](bugs/R271-childs-working-dir-is-gone.md): an actor died in its replay if its child's `working_dir` was gone. **Still open, in whole or in part.**
 - [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work.
 - [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
+- [R277](bugs/R277-replay-waits-for-a-callback.md): a replay waited 30 s for a thread's callback, in each run of a loop.
+- [R278](bugs/R278-finalizer-slowed-every-call.md): one finalizer's call made every later call of its actor wait for a checkpoint.
+- [R281](bugs/R281-repr-and-id-disagree.md): a default `repr` and `id` disagree in a replay. **Still open, in whole or in part.**
+- [R282](bugs/R282-calls-wait-for-a-busy-loop.md): an actor's calls are slow while a coroutine computes on its thread's loop. **Still open, in whole or in part.**
 - [R292](bugs/R292-moved-actor-calls-itself.md): an actor that had moved, with an open call to itself, could not call itself again.
 - [R312](bugs/R312-empty-handler-cost-an-image.md): a signal's handler that did nothing cost an image.
 - [R313](bugs/R313-draw-after-joblib.md): a task's draw after joblib's work differed in its replay.

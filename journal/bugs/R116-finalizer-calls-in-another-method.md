@@ -6,11 +6,11 @@
 
 **Cause.** When the collector runs depends on every allocation, the engine's too, and is not recorded.
 
-**Fix.** Once a call or a kill has been made during a collection, each of that actor's replies goes with a checkpoint, as for [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed). So no finished call is replayed.
+**Fix.** Once a call or a kill has been made during a collection, that reply goes with a checkpoint, as for [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed). Later replays have [no collections](R278-finalizer-slowed-every-call.md).
 
 **Test.** `tests/bugs/reruns/finalizer_calls_in_another_method.py`.
 
-**Cost.** A checkpoint for each later call of such an actor. Every collection calls a native function twice. Neither was measured.
+**Cost.** A checkpoint for each such call. Every collection calls a native function twice. Neither was measured.
 
-**Still open.** A replay may collect before the first run ever had, or since a pickle was restored: `tests/bugs/reruns/finalizer_calls_first_in_a_replay.py`. Nor does every reply of an actor with threads or coroutines get a checkpoint.
+**Still open.** A replay may collect before the first run ever had: `tests/bugs/reruns/finalizer_calls_first_in_a_replay.py`. Nor does every reply of an actor with threads or coroutines get a checkpoint.
 To record the collections has not been tried. Close such objects explicitly.

@@ -427,7 +427,11 @@ class Noise:
 
     @staticmethod
     def note_collection(phase: str, _info: object) -> None:
-        """For `gc.callbacks`. Once a finalizer has made a call during one, every reply is noise."""
+        """For `gc.callbacks`."""
+
+    @staticmethod
+    def take_collectors_calls() -> bool:
+        """Whether a finalizer has made a call during a collection, since last time."""
 
     @staticmethod
     def take_at_reply() -> bool:

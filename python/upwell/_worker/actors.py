@@ -66,7 +66,7 @@ class HostedActor:
         self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
     ) -> None:
         assert order.actor_id is not None
-        # Every call reads these six, and Python finds an instance's attribute much sooner than its class's default.
+        # Every call reads these seven, and Python finds an instance's attribute much sooner than its class's default.
         self.overlap: Overlap | None = None
         """Runs its calls, if they may overlap."""
         self.background: Background | None = None
@@ -74,6 +74,8 @@ class HostedActor:
         self.watch: Watch | None = None
         """Says whether a call needs a checkpoint with its reply."""
         self.is_exiting = False
+        self.has_finalizers = False
+        """One has made a call while the collector ran."""
         self.uses_gpu = gpus.is_in_use()
         self._must_report_restart = False
         self.midway: Midway | None = None
@@ -261,6 +263,12 @@ class HostedActor:
     def is_due_for_noise(self, run: Run) -> bool:
         return not run.deterministic and not self.settings.keeps_no_history and self.inputs.is_saveable
 
+    def needs_saving_for_finalizers(self) -> bool:
+        """A plain actor's replay has no collections, so only the calls in which they mattered must not be replayed."""
+        has_called = Noise.take_collectors_calls()
+        self.has_finalizers |= has_called
+        return has_called or (self.has_finalizers and self.background is not None)
+
     def is_due_at_birth(self, run: Run) -> bool:
         """Whether its constructor's reply needs a checkpoint."""
         self.look_for_shared_files()
@@ -338,7 +346,7 @@ class HostedActor:
         rest = self.background and self.background.at_rest(self._instance)
         maps.overlapping.end_views()
         futures, state = _futures.unsettled(), checkpoints.state_of(self._instance)
-        saved = self.checkpointer.save((_Settings(self.settings), state, rest, midway, futures))
+        saved = self.checkpointer.save((_Settings(self.settings), state, rest, midway, futures, self.has_finalizers))
         with unrecorded():
             made.sync(made.unsynced())
         return saved
@@ -372,7 +380,7 @@ class HostedActor:
 
     def restore(self, checkpoint: Incoming) -> None:
         self.inputs.note_checkpoint(forwarded(checkpoint))
-        _, state, rest, self.midway, futures = self.checkpointer.load(checkpoint)
+        _, state, rest, self.midway, futures, self.has_finalizers = self.checkpointer.load(checkpoint)
         self._instance = checkpoints.revive(self.cls, state)
         if rest:
             self.get_background().restore(rest)

@@ -88,6 +88,8 @@ class Worker:
         while True:
             order = self._orders.next_order()
             actor = process.actor
+            if actor is not None and actor.has_finalizers:
+                noise.hold_collector(type(order) is Run and order.finished and actor.background is None)
             if type(order) is Run:
                 if actor is None:
                     if self._is_new:
@@ -160,7 +162,7 @@ class Worker:
         assert actor is not None
         if gpus.are_present:
             actor.look_for_gpu()
-        if _take_noise() and actor.is_due_for_noise(run):
+        if (_take_noise() | actor.needs_saving_for_finalizers()) and actor.is_due_for_noise(run):
             actor.has_unsaved_noise = True
         is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable
         return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
@@ -251,7 +253,7 @@ class Worker:
                 actor.is_due_at_birth(run) if kind == "constructor" else made.has_news and actor.look_for_shared_files()
             )
             is_due = is_due or actor.settings.checkpoint == "every_call"
-            if _take_noise() and not is_due:
+            if (_take_noise() | actor.needs_saving_for_finalizers()) and not is_due:
                 is_due = actor.is_due_for_noise(run)
             if self._probe is not None and not is_due:
                 is_due = self._probe.wants_checkpoint(actor)

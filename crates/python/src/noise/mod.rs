@@ -35,7 +35,7 @@ static IS_NOTED: AtomicBool = AtomicBool::new(false);
 /// The lasting addresses that have been given away, each with whether an image has been taken since.
 /// If so a replay has the same one, and it is noise no more. The lock is only held with the interpreter's.
 static SHOWN: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
-/// A finalizer has made a call while the collector ran. That runs at other moments in a replay, so every reply is noise.
+/// A finalizer has made a call while the collector ran. That would run at other moments in a replay.
 static COLLECTOR_CALLS: AtomicBool = AtomicBool::new(false);
 static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
 
@@ -158,7 +158,12 @@ impl Noise {
     fn take_at_reply() -> bool {
         let is_noisy = Self::take();
         writes::forget();
-        is_noisy || COLLECTOR_CALLS.load(Relaxed)
+        is_noisy
+    }
+
+    #[staticmethod]
+    fn take_collectors_calls() -> bool {
+        COLLECTOR_CALLS.load(Relaxed) && COLLECTOR_CALLS.swap(false, Relaxed)
     }
 
     #[staticmethod]

@@ -34,6 +34,8 @@ _WOKEN = site_of("woken")
 _LONG_PATIENCE_S = 30.0
 # ...and this long for one that has not, or with the loop's queue held up. Each wait in vain halves both.
 _PATIENCE_S = 2.0
+# A thread's callback may never come, in any run of a loop. So each wait in vain halves all later ones, to this.
+_MIN_PATIENCE_S = 0.1
 _TICK_S = 0.02
 _MAX_HANDED_OVER = 100_000
 """From one branch to one loop, so that a stream of callbacks neither fills the tape nor is slowed for long."""
@@ -85,6 +87,9 @@ _input: contextvars.ContextVar[_Wakeup | None] = contextvars.ContextVar("upwell_
 class _Order:
     """One loop's. Each of its runs has a record of its own."""
 
+    _trust = 1.0
+    """In the callbacks of this process's threads."""
+
     def __init__(self) -> None:
         self.timers: dict[int, _Wakeup] = {}
         """By the `id` of the handle."""
@@ -115,8 +120,8 @@ class _Order:
         self._work = self._looked_at = None
         """The last callback in the loop's queue that is work, and the last that has been looked at in this round."""
         self._tick: Any = None
-        self._start_gap()
         self._load()
+        self._start_gap()
 
     def end(self) -> None:
         if not self.loop:
@@ -132,6 +137,7 @@ class _Order:
 
     def _start_gap(self) -> None:
         self._callbacks, self._woken_at, self._clock, self._has_polled = 0, time.monotonic(), WakingClock(), False
+        self._others_cpu_s = _others_cpu_s() if self._script else 0.0
 
     def _load(self) -> None:
         """A process that has come back in an image finds more."""
@@ -271,7 +277,7 @@ class _Order:
         """Returns whether it did."""
         entry = self._script[0]
         wakeup, is_late = self._asked.get(entry.name), self._is_late(_PATIENCE_S)
-        is_coming = self._is_coming(entry)
+        is_coming, is_missing = self._is_coming(entry), entry.patience_s and not wakeup
         if wakeup and wakeup.timer and entry.name not in self._held and self._clock.elapsed_s() > entry.after_s:
             self._held[entry.name] = functools.partial(_fire, wakeup.timer)
         if entry.name in self._held:
@@ -290,15 +296,25 @@ class _Order:
         elif self._is_left_out(entry):
             while self._script and self._is_left_out(self._script[0]):
                 self._release()
-        elif self._is_late(_LONG_PATIENCE_S if wakeup else entry.patience_s or _PATIENCE_S):
+        elif self._is_late(_LONG_PATIENCE_S if wakeup else self._patience_for_sender_s(entry)):
             self._misses += 1
             self._release()
         else:
             return False
+        if is_late and is_missing:
+            _Order._trust /= 2
         return True
 
+    def _patience_for_sender_s(self, entry: _Entry) -> float:
+        """One that is at work may be importing what the first run had at hand. Otherwise it waits for this loop."""
+        is_at_work = entry.patience_s and _others_cpu_s() - self._others_cpu_s > self._clock.elapsed_s() / 10
+        return entry.patience_s if is_at_work else _PATIENCE_S
+
     def _is_late(self, patience_s: float) -> bool:
-        return self._clock.elapsed_s() > (patience_s + 2 * self._script[0].after_s) * 0.5**self._misses
+        entry = self._script[0]
+        if entry.patience_s:
+            patience_s = max(patience_s * self._trust, _MIN_PATIENCE_S)
+        return self._clock.elapsed_s() > (patience_s + 2 * entry.after_s) * 0.5**self._misses
 
     def _is_coming(self, entry: _Entry) -> bool:
         return entry.name in self._asked or (bool(entry.patience_s) and not self._is_left_out(entry))
@@ -354,6 +370,10 @@ class _Order:
     def _come_again(self, wakeup: _Wakeup, action: Callable[[], object]) -> None:
         if wakeup.name in self._asked and not self.holds(wakeup, action):
             action()
+
+
+def _others_cpu_s() -> float:
+    return time.process_time() - time.thread_time()
 
 
 def _asker() -> types.FrameType:
