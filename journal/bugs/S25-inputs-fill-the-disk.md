@@ -34,6 +34,12 @@ it is given 1 MiB or more of entropy, or of the output of `subprocess.run`. If t
 The test is `admitted/seen_call_is_refused_a_large_input.py`. The cost is a new request, and a round trip to the node for each such read (not measured).
 
 **Still open.** A seen call that reads too much in small pieces, or in other ways, waits for room, with a warning, and each newer one raises (`admitted/seen_call_waits_for_room_for_ever.py`). So does a call that was open when its worker died.
-To raise at any read was not tried. A socket's or a stream's bytes have been taken by then, so code that caught the error and read on would miss them in silence, which is worse than the wait.
+We tried asking once for each megabyte of smaller draws and outputs, and took that out:
+
+- To ask for the next draw and a margin of up to 16 MB changed nothing. A worker holds its inputs back until its next output, so the disks still looked empty.
+- To ask for those held back too made the call raise. But they were then written, the log was written again beside them, and the reply waited for room.
+- To ask for twice as much cured the program, in three runs of three. But on the same disk a call that read 9 MB then raised, in two runs of two, and it succeeds without the change.
+
+The node would have to keep the room that it had promised. That was not tried, nor was raising at other reads. A socket's or a stream's bytes have been taken by then, so code that caught the error and read on would miss them in silence, which is worse than the wait.
 
 **A large file's contents** are a value of their own. If that does not fit, [the file is not recorded](F5-half-live.md). [Other large inputs](S70-large-input-left-out.md) wait, and raise.
