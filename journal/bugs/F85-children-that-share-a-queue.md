@@ -9,6 +9,7 @@
 **Fix.** A child that has run beside another leaves no tape if it may have heard from one (`_worker/inputs/siblings.py`). It is run again in full, and so appends twice, as [F11](F11-children-run-again.md) says. It has heard if it has:
 
 - read or polled a queue, a `Pipe` or a manager, a named pipe, or any descriptor that it was born with;
+- had native code read a named pipe, or a pipe or a socket that it was born with, which a stub ahead of `read` and its kin sees (`noise/pipes.rs`);
 - tried a semaphore or a lock that might have refused it, asked for a semaphore's value, or found an event set by `is_set` or a timed wait;
 - touched writable shared memory. A child begins with none of those pages in place, so the kernel tells which it has used.
 
@@ -17,9 +18,10 @@ To wait for a lock or an event, or to `put`, tells a child nothing, so independe
 **Earlier fixes.** The first watched only queues, managers and `Value`, and so missed a `RawValue` and a `Pipe`. The second missed semaphores, `os.pipe`, and a child that had found a queue empty.
 It also counted any shared memory that a child had, so independent children appended twice beside a `Barrier` or a `Value` that they never used.
 
-**Tests.** `test_processes_that_share_out_a_queue_in_another_way_write_what_they_say`, `test_independent_processes_append_once_beside_what_tells_them_nothing`, and `children_share_work_by_raw_memory.py` and `children_share_work_by_a_semaphore.py` in `tests/bugs/files`.
+**Tests.** `test_processes_that_share_out_a_queue_in_another_way_write_what_they_say`, `test_independent_processes_append_once_beside_what_tells_them_nothing`, and `children_share_work_by_raw_memory.py`, `children_share_work_by_native_code.py` and `children_share_work_by_a_semaphore.py` in `tests/bugs/files`.
 
-**Cost.** Children that stop when they find an event set, or that give a lock a timeout, now append twice too. A child makes one more call of Python for each raw read and each `acquire`.
+**Cost.** Children that stop when they find an event set, or that give a lock a timeout, now append twice too. A child makes one more call of Python for each raw read and each `acquire`, and one more system call for each native read. Not measured.
 
-**Still open.** Work can still be left out if it is native code that reads the pipe or takes the semaphore (`children_share_work_by_native_code.py`). A stub ahead of the C library's `read` has not been tried.
+**Still open.** Work can still be left out if it is native code that takes the semaphore (`children_share_work_by_a_native_semaphore.py`), or that reads the pipe off x86-64 with glibc.
+A stub for semaphores has not been tried: Python's own locks and events call the same functions, and tell a child nothing.
 Only to give no tape to any child that ran beside another is sure. Every set of independent children would then append twice, which is F34 again and far commoner, so the tapes were kept.

@@ -442,6 +442,14 @@ class Noise:
         """Returns whether native code, in any thread, had opened a file to read it."""
 
     @staticmethod
+    def watch_pipes(inodes: list[int]) -> None:
+        """In a child, with those of the descriptors that it begins with."""
+
+    @staticmethod
+    def has_read_pipe() -> bool:
+        """Whether native code has since read one of those that is a pipe or a socket, or any named pipe."""
+
+    @staticmethod
     def written() -> list[tuple[str, bool]]:
         """The last files that the step's native code has written, and whether a replay would begin each afresh."""
 

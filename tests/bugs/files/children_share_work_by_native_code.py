@@ -1,4 +1,4 @@
-# Bug F85: open.
+# Bug F85: fixed.
 """Whichever of two children reads a pipe by way of C does the one job. Their task loses its worker between two joins,
 and in its replay the other child reads it. Right: one of their files says that the job was done."""
 

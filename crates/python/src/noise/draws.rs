@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 use pyo3::ffi;
 use upwell_client::footprint;
 
-use super::{acts, former_pids, guard, reads, writes};
+use super::{acts, former_pids, guard, pipes, reads, writes};
 
 const MAX_CALLERS: usize = 256;
 
@@ -56,6 +56,7 @@ pub enum Function {
     Adopt,
     Dup,
     ChangeFolder,
+    Read,
     Send,
     Kill,
     Raise,
@@ -101,6 +102,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
             return footprint::note_act();
         }
         _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
+        Function::Read | Function::Adopt => return pipes::note_read(arguments[0] as c_int),
         Function::Send if !is_ignored() => return acts::handle_send(caller),
         Function::Kill => {
             former_pids::translate_pid(&mut arguments[0]);

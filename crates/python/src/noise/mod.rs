@@ -7,6 +7,7 @@ mod draws;
 mod filter;
 mod former_pids;
 pub mod guard;
+mod pipes;
 mod reads;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
@@ -174,6 +175,16 @@ impl Noise {
     #[staticmethod]
     fn replace_has_read(has_read: bool) -> bool {
         reads::replace(has_read)
+    }
+
+    #[staticmethod]
+    fn watch_pipes(inodes: Vec<u64>) {
+        pipes::watch(&inodes);
+    }
+
+    #[staticmethod]
+    fn has_read_pipe() -> bool {
+        pipes::has_read()
     }
 
     #[staticmethod]

@@ -46,7 +46,7 @@ macro_rules! stub {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 39] = [
+static STUBS: [Stub; 45] = [
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
@@ -76,6 +76,12 @@ static STUBS: [Stub; 39] = [
     stub!(C, c"linkat", ChangeFolder),
     stub!(C, c"symlink", ChangeFolder),
     stub!(C, c"symlinkat", ChangeFolder),
+    stub!(C, c"read", Read),
+    stub!(C, c"__read_chk", Read),
+    stub!(C, c"readv", Read),
+    stub!(C, c"recv", Read),
+    stub!(C, c"recvfrom", Read),
+    stub!(C, c"recvmsg", Read),
     stub!(C, c"send", Send),
     stub!(C, c"sendto", Send),
     stub!(C, c"sendmsg", Send),

@@ -17,6 +17,7 @@ from collections.abc import Callable
 from os import fstat, readlink
 from typing import Any
 
+from upwell._native import Noise
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import handles, questions, raw_files
@@ -56,11 +57,12 @@ def begin() -> None:
             with contextlib.suppress(OSError):
                 _descriptors[descriptor] = (status := fstat(descriptor)).st_dev, status.st_ino
         _regions.update(region.groups()[:2] for region in _SHARED_REGION.finditer(_read("maps")))
+    Noise.watch_pipes([inode for _, inode in _descriptors.values()])
     _has_heard = False
 
 
 def may_have_heard() -> bool:
-    return _has_heard or _has_used_memory()
+    return _has_heard or Noise.has_read_pipe() or _has_used_memory()
 
 
 def _hear() -> None:
