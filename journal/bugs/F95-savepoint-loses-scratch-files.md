@@ -16,6 +16,8 @@ And HDF5 opens even a new file as if to update it, so each `File(path, "w")` was
 - If native code has written a file that has no copy, another savepoint goes ahead of its removal.
 - The log does not say what native code or a command has removed. So a savepoint for noise from a step's first ten seconds puts back whatever native code had written and has gone, as a replay from the beginning would. It is passed over if it has no copy.
   To put back Python's files too brought back a message that another had taken.
+- A task's savepoint follows at once if native code or a command removes a file that native code had written by the last one (`native_code_removes_a_large_scratch_file.py`).
+  Until then each native `close` has it look for those files, which was not measured.
 
 An earlier fix passed over every such savepoint. That takes the history behind it, which is kept only up to 8 MB. And the replay made the file again but left out its logged removal, so the file stayed, and h5py raised in the next round.
 
@@ -23,6 +25,7 @@ An earlier fix passed over every such savepoint. That takes the history behind i
 
 **Cost.** The noise of a step with temporary files is not made up for. A call that writes a new HDF5 file no longer takes 100 ms for a savepoint. A savepoint is up to 8 MB larger, and to remove a larger native file takes one more.
 
-**Still open.** Native code misses a file that native code, a command or an actor's own thread has removed, if the step is older than ten seconds, or if the file has no copy and the history has gone (`native_code_removes_a_large_scratch_file.py`).
+**Still open.** Native code misses a file that native code, a command or an actor's own thread has removed, if the step is older than ten seconds, or if the file has no copy and the history has gone.
+In a task, that takes a death before the savepoint that follows the removal (`scratch_file_is_removed_as_its_task_dies.py`), or that it can have none just then.
 To put back whatever has gone at any age is no cure: a file that another task had taken away would come back, and be added to. In the first ten seconds that does happen to one that native code wrote, as it does with no savepoint ([F13](F13-native-readers.md)).
-To log a removal by native code has not been tried. A `TemporaryDirectory` avoids all this.
+That savepoint has not been tried in an actor's call. A `TemporaryDirectory` avoids all this.

@@ -70,6 +70,15 @@ class Candidates:
         self.needed = [path for place, path in by_place.items() if is_early and place not in self._copies]
         self._native = {place for place, path in by_place.items() if path in native and place not in opened}
 
+    def has_native(self, run: Run) -> bool:
+        return run.id == self._step and bool(self._native)
+
+    def has_lost_native(self, run: Run) -> bool:
+        """Whether one has gone with no word in the log, since native code or a command removed it. It says so once."""
+        lost = {it for it in self._native.copy() if not disks.exists(it)} if run.id == self._step else set()
+        self._native -= lost
+        return bool(lost)
+
     def drop_copies(self) -> None:
         self._copies = {}
 

@@ -91,7 +91,7 @@ class Snapshotter:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
             changes.before_removal = self._take_before_removal
-            commands.after_exit = self._consider_lost_maps
+            commands.after_exit = self._consider_lost_files
             Noise.ahead_of_outputs(self._take_for_noise)
             Noise.after_updates(self._consider_update)
 
@@ -106,6 +106,7 @@ class Snapshotter:
 
     def end_task(self, run: Run) -> None:
         if self._step and self._step[0] == run.id:
+            Noise.set_holds_lock(False)
             self.stand_down()
 
     def stand_down(self) -> None:
@@ -222,6 +223,18 @@ class Snapshotter:
             finally:
                 files.doomed = None
 
+    def _consider_lost_files(self, frame: FrameType | None) -> None:
+        self._consider_lost_maps(frame)
+        self._consider_lost_scratch(frame)
+
+    def _consider_lost_scratch(self, frame: FrameType | None) -> bool:
+        """A task's last savepoint may need a file that a command or native code has just removed."""
+        run, is_main = thread.run, threading.current_thread() is threading.main_thread()
+        if run and is_main and _is_task_or_script() and not self._is_capturing and self._scratch.has_lost_native(run):
+            moments.at_next(frame, lambda: self._take_after_update(run))
+            return True
+        return False
+
     def _consider_lost_maps(self, frame: FrameType | None) -> None:
         """A command or native code may have removed a file that the last image needs. Its bytes are still mapped."""
         run, actor, files = thread.run, process.actor, self.open_files
@@ -275,6 +288,12 @@ class Snapshotter:
         if not _is_task_or_script():
             self._consider_lost_maps(sys._getframe().f_back)
             return self._consider_release(run, sys._getframe().f_back)
+        if self._consider_lost_scratch(sys._getframe().f_back):
+            return
+        if Noise.take():
+            Noise.note()
+        elif self._scratch.has_native(run):  # It was called only for the sake of those.
+            return
         if self._update is None or self._update[0] != run.id:
             is_long = self._step is not None and self._step[0] == run.id
             self._update = run.id, time.monotonic() + (0 if is_long else _FIRST_AFTER_UPDATE_S)
@@ -418,7 +437,7 @@ class Snapshotter:
             header = _header(subject, self._scratch.needed if self._is_for_noise else [], wanted)
             work = self._writing, *outcome, header, needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
-        if self.open_files.maps:
+        if self.open_files.maps or (run and _is_task_or_script() and self._scratch.has_native(run)):
             Noise.set_holds_lock(True)
         self._pace.restart()
         self._made = self.capturer.made
