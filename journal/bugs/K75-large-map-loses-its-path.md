@@ -26,4 +26,7 @@ whether its last image has lost a file. The test is `large_map_is_removed_by_a_c
 ## Still open
 
 The actor waits, or dies in its fallback, if it dies between that removal and its savepoint: `large_map_is_removed_as_its_actor_dies.py`. The bytes are then nowhere. Only a copy of the map ahead of every command would have them.
-So it is for a file that is removed while it is mapped, if it has over 1 GB, two maps, or a file object that is still open on it. Those were not tried.
+So it is for a file that is removed while it is mapped, if it has over 1 GB, two maps, or a file object that is still open on it (`removed_file_has_two_maps.py`).
+
+To let the last two travel as memory all the same was tried. Each map then came back as a private copy, and the file object had an empty file. The actor with two maps still died, and the other answered 0 for 6, in silence.
+So that was taken out. A restore would have to make one new file and point all of them at it. That was not tried, nor was a larger limit.
