@@ -169,7 +169,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G171](bugs/G171-retried-generator-mixes-runs.md): a generator's retry gave some items twice, and others never.
 - [G172](bugs/G172-options-keep-the-callers-dict.md): `options()` kept its caller's dict.
 - [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read.
-- [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay.
+- [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay. **Still open, in whole or in part.**
 - [G294](bugs/G294-ping-overtakes-borrow.md): `get_if_exists` still returned an actor that then ended.
 - [G331](bugs/G331-executor-hides-noise.md): an actor that had used an `Executor` was not saved after noise.
 - [G332](bugs/G332-equal-functions-fill-a-worker.md): a worker kept 256 copies of what a function had captured.
@@ -209,7 +209,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K254](bugs/K254-undo-took-back-what-was-told.md): an undo took back rows that others had been told of, and a file's mode.
 - [K255](bugs/K255-restore-overwrote-shared-memory.md): a restore overwrote a segment of shared memory that was still there.
 - [K256](bugs/K256-number-in-a-cleanup.md): a small number in a cleanup stopped an actor's pickles.
-- [K270](bugs/K270-pending-future-in-a-pickle.md): a pending `ref.future()` in a pickle was never completed.
+- [K270](bugs/K270-pending-future-in-a-pickle.md): a pending `ref.future()` in a pickle was never completed. **Still open, in whole or in part.**
+- [K285](bugs/K285-futures-were-pickled-unasked.md): pending futures were pickled though the actor had left them out.
 - [K291](bugs/K291-image-forgets-affinity.md): an image lost its actor's affinity, niceness, scheduling policy and group.
 - [K310](bugs/K310-second-death-removed-a-segment.md): an actor's second death removed its segment of shared memory.
 - [K311](bugs/K311-librarys-descriptor-stopped-pickles.md): a library's descriptor and a small number in a cleanup stopped an actor's pickles.
@@ -299,12 +300,14 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R259](bugs/R259-joblibs-old-files.md): a replay was given the names of joblib's first files, which had gone.
 - [R260](bugs/R260-joblib-outside-site-packages.md): a replay of joblib hung, or had too few results, if that was not in `site-packages`.
 - [R271](bugs/R271-childs-working-dir-is-gone.md): an actor died in its replay if its child's `working_dir` was gone. **Still open, in whole or in part.**
-- [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work.
+- [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work. **Still open, in whole or in part.**
 - [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
 - [R277](bugs/R277-replay-waits-for-a-callback.md): a replay waited 30 s for a thread's callback, in each run of a loop.
 - [R278](bugs/R278-finalizer-slowed-every-call.md): one finalizer's call made every later call of its actor wait for a checkpoint.
 - [R281](bugs/R281-repr-and-id-disagree.md): a default `repr` and `id` disagree in a replay. **Still open, in whole or in part.**
 - [R282](bugs/R282-calls-wait-for-a-busy-loop.md): an actor's calls are slow while a coroutine computes on its thread's loop. **Still open, in whole or in part.**
+- [R283](bugs/R283-cancelled-task-committed-after-its-rollback.md): a cancelled task that had rolled back went on to commit.
+- [R284](bugs/R284-killed-call-was-cancelled-in-its-replay.md): a killed call that was cancelled in its replay harmed its actor.
 - [R292](bugs/R292-moved-actor-calls-itself.md): an actor that had moved, with an open call to itself, could not call itself again.
 - [R312](bugs/R312-empty-handler-cost-an-image.md): a signal's handler that did nothing cost an image.
 - [R313](bugs/R313-draw-after-joblib.md): a task's draw after joblib's work differed in its replay.

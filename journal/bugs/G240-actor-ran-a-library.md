@@ -8,9 +8,13 @@
 
 **Fix.** `Tuner.fit`, `tune.run`, Train's `fit` and `ray_dask_get` are [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed) in an actor, so it is checkpointed with its reply (`_as_ray/resuming.py`).
 
-They share its limits: an actor with threads of its own needs a pickle. A Ray that is installed outside `site-packages` counts as the user's own code, and so do its threads, and such an actor did still die after Tune.
-A death in the middle of `fit` raises, as before, since a run of Tune cannot be replayed. One in the middle of Dask's graph was not tried.
+They share its limits: an actor with threads of its own needs a pickle.
 
 **Test.** `tests/bugs/extras/actor_that_has_run_tune_dies.py`, which tries neither `tune.run` nor Train.
 
 **Cost.** A checkpoint for each such call. Not measured.
+
+**Still open.** Libraries that are installed outside `site-packages` count as the user's own code, and so do their threads. Such an actor still dies after Tune: `tests/bugs/extras/actor_has_run_tune_from_another_folder.py`.
+To count Ray's own folder as a library was tried. That helped only if the packages that it uses were in `site-packages`, and was undone.
+
+A death in the middle of `fit` raises, as [the guide](../../docs/ray-libraries.md) says. One in the middle of Dask's graph gave a warning that calls were left out, and the actor went on (one run).

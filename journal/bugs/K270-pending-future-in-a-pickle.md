@@ -6,8 +6,11 @@
 
 **Cause.** The pickle held the future, but not that the process was waiting for its ref.
 
-**Fix.** It lists the futures that are pending, each with its ref and callbacks, and a restored actor waits for them again (`_futures.py`).
+**Fix.** A pending future carries its ref, and a restored actor waits for that again (`_futures.py`).
 
 **Test.** `tests/bugs/checkpoints/pending_future_in_a_pickle.py`.
 
-**Cost.** An actor has no pickle while a pending future has a callback that cannot be pickled. That callback used to be lost.
+**Cost.** One small object for each pending future. Not measured.
+
+**Still open.** The callback of a future that the actor has not kept is lost: `tests/bugs/checkpoints/callback_of_a_future_that_is_not_kept.py`.
+To pickle every pending future was tried. That program was then right, but it caused [K285](K285-futures-were-pickled-unasked.md).

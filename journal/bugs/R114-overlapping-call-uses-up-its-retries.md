@@ -7,19 +7,13 @@ Its error said that the actor went on as if it had not been called. The replay l
 
 **Cause.** A call that has used up its retries is skipped, whoever has seen what it did.
 
-**Fix.** If an async actor's worker was killed, and a later call had been answered, the call is not skipped (`must_be_cut_short`). It is replayed as far as its turns go, and cancelled there, so its `finally` runs and its locks are freed.
-Its caller then gets the same exception, with other words. If the worker dies again first, that uses no restart, and the call is skipped after all.
+**Fix.** While a replay lacks such a call, a difference does not end the actor. It goes on with a warning, unless it has `on_divergence="fail"` (`Job::lacks_a_call`).
 
-While a replay lacks a call, a difference does not end the actor. It goes on with a warning, unless it has `on_divergence="fail"` (`Job::lacks_a_call`).
+**Test.** `tests/bugs/retries/overlapping_call_uses_up_its_retries.py`.
 
-**Tests.** `tests/bugs/retries/killed_call_is_replayed_as_far_as_it_was_seen.py` and `overlapping_call_uses_up_its_retries.py`.
-Twenty kills amid calls that slept, held a lock, awaited a ref or yielded gave no number twice.
+**Cost.** None for a call. Until its next checkpoint such an actor also goes on if it differs for another reason. The formats changed.
 
-**Cost.** None for a call. The error waits for the replay. Until its next checkpoint an actor that lacks a call also goes on if it differs for another reason. The formats changed.
+**Still open.** Its state then disagrees with the replies that had shown that call: `tests/bugs/retries/replies_have_shown_a_call_that_is_left_out.py` for threads, and `killed_call_is_replayed_as_far_as_it_was_seen.py` for coroutines.
 
-**Still open.** In the other cases its state disagrees with the replies that had shown that call: `tests/bugs/retries/replies_have_shown_a_call_that_is_left_out.py`. None of these has been tried.
-
-- A thread cannot be cancelled.
-- A call that ended its own process would do so again in its last turn, though it has no retries.
-- The log does not say whether an earlier call was answered before this one began, or after.
-- `kill` with `no_restart=False` fails its calls at once.
+**Tried.** If an async actor's worker was killed and a later call had been answered, the call was replayed as far as its turns went, and cancelled there. Twenty kills amid calls that slept, held a lock, awaited a ref or yielded then gave no number twice.
+But it caused [R284](R284-killed-call-was-cancelled-in-its-replay.md), and was undone. The call would have to end without cancelling what it awaits, and before its last turn. Nothing was tried for threads, which cannot be cancelled.

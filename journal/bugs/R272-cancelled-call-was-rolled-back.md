@@ -8,8 +8,9 @@ Another call had added to a second actor, and never took that from its own.
 **Cause.** A cancelled call that no worker has was taken not to have begun.
 
 **Fix.** If it has made a call, given an item or had a savepoint, it is run again. Its worker hears of the cancellation once it has begun and has repeated its items (`is_owed`).
-One that has crashed twice in a row is still skipped, so that a cancellation can end that.
 
 **Test.** `tests/bugs/extras/cancelled_call_had_been_seen_at_work.py`.
 
 **Cost.** After such a failure its error waits for the actor to come back, and for the call to end.
+
+**Still open.** If only its worker has died, it is still skipped: `tests/bugs/extras/cancelled_calls_worker_is_killed.py`. To cancel a stuck call and kill its worker is how one frees its actor, and it would be stuck again.

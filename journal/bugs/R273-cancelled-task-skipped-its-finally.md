@@ -4,13 +4,9 @@
 
 **Found by** a tester of the core's promises.
 
-**Cause.** A cancelled task was not run again. Or it was interrupted at the start of its replay, before its `try`.
+**Cause.** A cancelled task is not run again. Or it is interrupted at the start of its replay, before its `try`.
 
-**Fix.** One that has made calls is run again, as a dormant one is. It is interrupted when it first waits for a value, or a second after it has repeated them, or after ten seconds in all. `force=True` does not wait.
+**Still open.** `tests/bugs/extras/cancelled_task_is_lost_before_its_finally.py` shows it.
 
-**Test.** `tests/bugs/extras/cancelled_task_is_lost_before_its_finally.py`.
-
-**Cost.** After such a failure the error comes that much later. Meanwhile the task may get further than it had, or finish.
-
-**Still open.** A task that had made no call is not run again, since the log does not say that it had begun: `tests/bugs/extras/cancelled_task_without_calls_skips_its_finally.py`.
-Nor is one that is declared, and a slow replay is interrupted too soon. To log each task's beginning has not been tried.
+**Tried.** A task that had made calls was run again, and interrupted when it first waited for a value, or a second after it had repeated them. That program was then right, eight times of eight.
+But a task that had been interrupted already could go on past that place ([R283](R283-cancelled-task-committed-after-its-rollback.md)), so it was undone. The log would have to say where it had been interrupted.

@@ -112,7 +112,6 @@ def for_actor(recipe: Recipe, options: Options, cls: type, concurrency: Concurre
             max_call_retries = None
     return recipe.with_extras(
         is_concurrent=concurrency is not None,
-        is_async=concurrency is not None and concurrency.is_async,
         max_restarts=max_restarts,
         max_call_retries=max_call_retries,
         says_farewell=hasattr(cls, "__ray_shutdown__") or hasattr(cls, "__del__"),

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import _thread
+import contextlib
 import functools
 import logging
 import operator
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, InvalidStateError
 from typing import TYPE_CHECKING, Any, ClassVar, TypeVar
 
@@ -24,8 +25,6 @@ if TYPE_CHECKING:
     from types import FrameType
 
     from upwell._native import Branch, Incoming, Session
-
-    Unsettled = tuple[Future[Any], Callable[[Incoming], Any], ObjectRef[Any]]
 
 T = TypeVar("T")
 
@@ -51,16 +50,38 @@ def are_any_awaited() -> bool:
     return any(resolver.is_busy() for resolver in list(_resolvers.values()))
 
 
-def unsettled() -> list[Unsettled]:
-    """For an actor's pickle, which would otherwise hold futures that nothing completes."""
-    every = [each for resolver in list(_resolvers.values()) for each in list(resolver.unsettled.values())]
-    return [each for each in every if each[0]._state == "PENDING"]  # `done` would be recorded.
+class _Source:
+    """Goes with a future while that is pending, so that one in an actor's pickle can be completed."""
+
+    def __init__(self, future: Future[Any], convert: Callable[[Incoming], Any], ref: ObjectRef[Any]) -> None:
+        self.parts = future, convert, ref
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle_source, self.parts
 
 
-def resume(futures: list[Unsettled]) -> None:
-    for future, convert, ref in futures:
+def _unpickle_source(*parts: Any) -> _Source:
+    source = _Source(*parts)
+    if _unpickled is not None:
+        _unpickled.append(source)
+    return source
+
+
+_unpickled: list[_Source] | None = None
+
+
+@contextlib.contextmanager
+def resuming() -> Iterator[None]:
+    """The pending futures that are unpickled inside this are waited for again after it."""
+    global _unpickled
+    _unpickled = sources = []
+    try:
+        yield
+    finally:
+        _unpickled = None
+    for future, convert, ref in (source.parts for source in sources):
         future._condition = SureCondition()
-        _resolver_of(attached().session).resume(future, convert, ref)
+        _resolver_of(attached().session).expect(ref, functools.partial(_settle, future, convert, ref))
 
 
 def is_resolvers_rest(frame: FrameType) -> bool:
@@ -90,35 +111,26 @@ class _Resolver:
         self._caller = process.engine.Caller(session)
         self._changed = SureCondition()
         self._open: dict[int, Callable[[Incoming | BaseException], None]] = {}
-        self.unsettled: dict[int, Unsettled] = {}
-        """By the future's address."""
         self._starter: int | None = None
         """While there is a thread to serve, the one that started it."""
 
     def begin(self, ref: ObjectRef[Any], convert: Callable[[Incoming], T]) -> Future[T]:
         future: Future[T] = Future()
         future._condition = SureCondition()
-        settle: Callable[[Any], None] = functools.partial(self._settle, future, convert, ref)
+        vars(future)["upwell_source"] = _Source(future, convert, ref)
+        settle: Callable[[Any], None] = functools.partial(_settle, future, convert, ref)
         # An actor whose calls overlap records the order of its turns instead.
         if not (process.actor and process.actor.overlap) and (branch := Recorder.start_branch(_FUTURE, False)):
             future.upwell_rank = branch.id  # type: ignore[attr-defined]
             sequence = _Sequence.of(branch)
             sequence.begun.add(branch.id)
             settle = functools.partial(sequence.arrive, branch.id, settle)
-        self._await((future, convert, ref), settle)
+        self.expect(ref, settle)
         return future
 
-    def resume(self, *each: Any) -> None:
-        self._await(each, functools.partial(self._settle, *each))
-
-    def _settle(self, future: Future[T], convert: Callable[[Incoming], T], ref: ObjectRef[Any], payload: Any) -> None:
-        _settle(future, convert, ref, payload)
-        self.unsettled.pop(id(future), None)
-
-    def _await(self, each: Unsettled, settle: Callable[[Any], None]) -> None:
+    def expect(self, ref: ObjectRef[Any], settle: Callable[[Any], None]) -> None:
         with self._changed:
-            self._open[self._caller.begin_get(each[2])] = settle
-            self.unsettled[id(each[0])] = each
+            self._open[self._caller.begin_get(ref)] = settle
             self._changed.notify()
             if self._starter is None:
                 self._starter = _thread.start_new_thread(self._start, ())
@@ -175,6 +187,7 @@ def _settle(future: Future[T], convert: Callable[[Incoming], T], ref: ObjectRef[
         pass
     except BaseException:  # A future catches only an `Exception` of its callbacks, and others still need this thread.
         logging.getLogger("concurrent.futures").exception("exception calling callback for %r", future)
+    vars(future).pop("upwell_source", None)
 
 
 class _Sequence:

@@ -251,7 +251,6 @@ class Recipe:
         says_farewell: bool = False,
         keeps_no_history: bool = False,
         saves_every_call: bool = False,
-        is_async: bool = False,
     ) -> Recipe:
         """See `protocol::Extras`. Unless `is_paced` is None, submitting it gives an `ObjectRefGenerator`."""
 

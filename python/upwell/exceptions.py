@@ -135,7 +135,7 @@ class WorkerCrashedError(RayError):
 
 
 class CallCrashedError(ActorUnavailableError, WorkerCrashedError):
-    """The actor's process died in this call more often than `max_task_retries` allows. The actor goes on."""
+    """The actor's process died in this call more often than `max_task_retries` allows. It goes on without the call."""
 
 
 class TaskCancelledError(RayError):

@@ -5,7 +5,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 /// The encoding has no field tags, so handshakes and disk headers carry this number instead. `make formats` raises it
 /// when an encoding has changed. Raise it by hand first if the same bytes are to mean something else.
-pub const FORMAT_VERSION: u32 = 34;
+pub const FORMAT_VERSION: u32 = 35;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed data: {0}")]

@@ -14,8 +14,6 @@ pub struct Extras {
     pub stream: Option<Flow>,
     /// An actor whose calls overlap, or a call that keeps none of its caller's later ones waiting for its arguments.
     pub is_concurrent: bool,
-    /// An actor whose calls are coroutines, so that one can be ended where it waits.
-    pub is_async: bool,
     /// How often an actor may be restarted in its whole life. Losing a machine never counts.
     pub max_restarts: Option<u32>,
     /// How often a call, or each call of an actor, is begun again after its worker has died in it.

@@ -77,8 +77,6 @@ pub enum Failure {
          for checkpoints and its log. Drop refs that are no longer needed, or give it a larger disk"
     )]
     OutOfDisk { node: NodeId, size_bytes: u64, free_mb: u64 },
-    #[error("the actor's worker died {crashes} time(s) in {function}; the actor goes on as if it had been cancelled")]
-    CallCutShort { function: String, crashes: u32 },
 }
 
 impl Value {

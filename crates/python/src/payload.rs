@@ -128,7 +128,7 @@ impl Failure {
             NameUnknown(_) => "NameUnknown",
             Lost => "Lost",
             OutOfDisk { .. } => "OutOfDisk",
-            CallCrashed { .. } | CallCutShort { .. } => "CallCrashed",
+            CallCrashed { .. } => "CallCrashed",
             Cancelled { .. } => "Cancelled",
             Aborted { .. } => "Aborted",
             StreamDiverged { .. } => "StreamDiverged",

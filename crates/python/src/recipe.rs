@@ -76,7 +76,7 @@ impl Recipe {
 
     #[pyo3(signature = (
         *, manner=Vec::new(), is_paced=None, is_concurrent=false, max_restarts=None, max_call_retries=None,
-        says_farewell=false, keeps_no_history=false, saves_every_call=false, is_async=false
+        says_farewell=false, keeps_no_history=false, saves_every_call=false
     ))]
     fn with_extras(
         &self,
@@ -88,7 +88,6 @@ impl Recipe {
         says_farewell: bool,
         keeps_no_history: bool,
         saves_every_call: bool,
-        is_async: bool,
     ) -> Self {
         let (manner, stream) =
             (manner.into(), is_paced.map(|is_paced| if is_paced { Flow::Paced } else { Flow::Free }));
@@ -97,7 +96,6 @@ impl Recipe {
             manner,
             stream,
             is_concurrent,
-            is_async,
             max_restarts,
             max_call_retries,
             says_farewell,

@@ -345,8 +345,8 @@ class HostedActor:
             raise RuntimeError("it has threads, or calls that overlap")
         rest = self.background and self.background.at_rest(self._instance)
         maps.overlapping.end_views()
-        futures, state = _futures.unsettled(), checkpoints.state_of(self._instance)
-        saved = self.checkpointer.save((_Settings(self.settings), state, rest, midway, futures, self.has_finalizers))
+        state = checkpoints.state_of(self._instance)
+        saved = self.checkpointer.save((_Settings(self.settings), state, rest, midway, self.has_finalizers))
         with unrecorded():
             made.sync(made.unsynced())
         return saved
@@ -380,11 +380,11 @@ class HostedActor:
 
     def restore(self, checkpoint: Incoming) -> None:
         self.inputs.note_checkpoint(forwarded(checkpoint))
-        _, state, rest, self.midway, futures, self.has_finalizers = self.checkpointer.load(checkpoint)
+        with _futures.resuming():
+            _, state, rest, self.midway, self.has_finalizers = self.checkpointer.load(checkpoint)
         self._instance = checkpoints.revive(self.cls, state)
         if rest:
             self.get_background().restore(rest)
-        _futures.resume(futures)
         self.look_for_shared_files()
         self.inputs.note_size(0 if self.uses_pickles() else _IMAGE_BYTES)
         self._watch_replies()

@@ -13,14 +13,13 @@ def load(go):
 @ray.remote(num_cpus=0)
 class Prefetcher:
     def begin(self, refs):
-        self.next, self.arrived = refs[0].future(), []
-        refs[0].future().add_done_callback(lambda future: self.arrived.append(future.result()))
+        self.next = refs[0].future()
 
     def poll(self):
         return self.next.done()
 
     def take(self):
-        return self.next.result(10), until(lambda: self.arrived, 10) and self.arrived
+        return self.next.result(10)
 
 
 def main():
@@ -32,7 +31,7 @@ def main():
         get(actor.poll.remote())
     kill(node_of("actors", "Prefetcher"))
     open(go, "w").close()
-    return differs(get(actor.take.remote()), ("batch", ["batch"]))
+    return differs(get(actor.take.remote()), "batch")
 
 
 run(main)

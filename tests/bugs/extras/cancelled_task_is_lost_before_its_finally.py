@@ -1,6 +1,6 @@
-# Bug R273: fixed.
-"""A task has taken a lease, which its `finally` gives back. Its node dies as it is cancelled. It was never run again,
-so the lease was kept."""
+# Bug R273: open.
+"""A task has taken a lease, which its `finally` gives back. Its node dies as it is cancelled. It is never run again,
+so the lease is kept."""
 
 from _tools import *
 

@@ -1,18 +1,20 @@
 # Bug R114: fixed.
-"""A threaded actor's call has no retries. Its worker is killed after another reply has shown what it did. Its error
+"""An async actor's call has no retries, and its worker is killed after another reply has shown what it did. Its error
 said that the actor went on, but that was dead for good. It should go on."""
+
+import asyncio
 
 from harness import *
 
 
-@ray.remote(max_restarts=-1, max_task_retries=0, max_concurrency=2)
+@ray.remote(max_restarts=-1, max_task_retries=0)
 class Server:
     requests = 0
 
-    def handle(self, seconds=0):
+    async def handle(self, seconds=0):
         self.requests += 1
         number = self.requests
-        time.sleep(seconds)
+        await asyncio.sleep(seconds)
         return number, os.getpid()
 
 
@@ -21,7 +23,6 @@ def numbers_around_a_lost_call():
     server = Server.remote()
     get(server.handle.remote())
     slow = server.handle.remote(1 if CONTROL else 30)
-    time.sleep(0.2)  # For its thread to count it.
     before, pid = get(server.handle.remote())
     if not CONTROL:
         os.kill(pid, signal.SIGKILL)

@@ -212,7 +212,7 @@ impl Shard {
             }
             Effect::Cancelled(step) => {
                 self.reads.wake(ledger, executor, step.job);
-                self.interruptions.cancel(cx.now, ledger, executor, step)
+                self.interruptions.cancel(cx.now, executor, step)
             }
             Effect::Posted(to, count) => {
                 self.advances.handle_posted(to);

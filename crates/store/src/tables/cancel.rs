@@ -107,10 +107,6 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
         d.tables.lacking.remove(&id.job);
         return progress::fail_job(d, id.job, failure);
     }
-    let failure = match (failure, job.cut_short_after(id.index)) {
-        (Failure::Cancelled { function }, Some(crashes)) => Failure::CallCrashed { function, crashes },
-        (failure, _) => failure,
-    };
     if let Some(annex) = &mut job.annex {
         annex.close(id.index);
         let savepoint = annex.savepoints.remove(&id.index);

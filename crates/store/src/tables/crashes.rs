@@ -5,10 +5,10 @@
 //! having been asked to, the restarts that this takes are not counted.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Cancel, Extras, Failure, TaskId};
+use upwell_protocol::{Extras, Failure, TaskId};
 
 use super::delivery::Delivery;
-use super::job::{Job, Progress, StepId};
+use super::job::{Job, StepId};
 use super::{cancel, errands, fallback, progress, restarts};
 
 /// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
@@ -47,13 +47,11 @@ pub(super) struct Deaths {
     has_forgotten_tail: bool,
     /// It has given up its savepoints, so what it does again from there on is no progress.
     pub has_gone_back: bool,
-    /// It has no retries left, and is replayed only to be cancelled where it had got to.
-    is_cut_short: bool,
 }
 
 impl Deaths {
     fn after(self, outputs: u64) -> Self {
-        let is_progress = outputs > self.furthest && !self.has_gone_back && !self.is_cut_short;
+        let is_progress = outputs > self.furthest && !self.has_gone_back;
         if is_progress { Deaths { furthest: outputs, ..Deaths::default() } } else { self }
     }
 }
@@ -87,51 +85,30 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     // Of several that were running, none is known to have died of its inputs.
     let may_blame_inputs = is_own_doing && steps.len() == 1;
     for (index, outputs) in steps {
-        strike(d, StepId { job: id, index }, outputs, is_own_doing, may_blame_inputs);
+        strike(d, StepId { job: id, index }, outputs, may_blame_inputs);
     }
 }
 
 /// Whether the attempt that has died was the engine's own idea, so that its restart has been paid for.
 fn is_retried_unasked(job: &Job, index: u64) -> bool {
     let deaths = job.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
-    deaths.is_some_and(|deaths| {
-        deaths.exact_reruns > 0 || deaths.is_cut_short || (index > 0 && retry_limit(job, index).is_none())
-    })
+    deaths.is_some_and(|deaths| deaths.exact_reruns > 0 || (index > 0 && retry_limit(job, index).is_none()))
 }
 
 fn deaths_of(job: &mut Job, index: u64) -> &mut Deaths {
     job.annex.get_or_insert_default().deaths.entry(index).or_default()
 }
 
-fn strike(d: &mut Delivery, id: StepId, outputs: u64, is_own_doing: bool, may_blame_inputs: bool) {
+fn strike(d: &mut Delivery, id: StepId, outputs: u64, may_blame_inputs: bool) {
     let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| job.is_open(id.index)) else { return };
     let deaths = deaths_of(job, id.index);
     *deaths = deaths.after(outputs);
-    if !is_own_doing && must_be_cut_short(job, id.index) {
-        let deaths = deaths_of(job, id.index);
-        (deaths.charged, deaths.is_cut_short) = (deaths.charged.saturating_add(1), true);
-        let task = job.step_mut(id.index).spec.id;
-        return cancel::mark(d, id, Cancel { task, force: false, recursive: false, serial: 0 });
-    }
     if !(may_blame_inputs && is_spared_by_its_inputs(d, id, outputs)) {
         charge(d, id, |function, crashes| match id.index {
             0 => Failure::WorkerCrashed { function, crashes },
             _ => call_crashed(function, crashes),
         });
     }
-}
-
-/// Whether a killed call has no retries left, but a later one's reply may have shown what it did. A replay then needs it.
-///
-/// That is tried once, since it may have been killed for what it did, as for its memory.
-fn must_be_cut_short(job: &Job, index: u64) -> bool {
-    let is_async = job.spec().extras.as_ref().is_some_and(|extras| extras.is_async);
-    let mut later = (index + 1..job.indices().end).filter_map(|later| job.step(later));
-    is_async
-        && index > 0
-        && job.is_last_attempt(index, 0)
-        && job.cut_short_after(index).is_none()
-        && later.any(|step| matches!(step.progress, Progress::Finished(_)))
 }
 
 /// For a step that has ended its own process. Returns true if it is to be run again just as it was, at no cost.
@@ -183,12 +160,6 @@ impl Job {
     pub fn is_last_attempt(&self, index: u64, outputs: u64) -> bool {
         let deaths = self.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
         deaths.map_or(0, |deaths| deaths.after(outputs).charged) >= max_retries(self, index)
-    }
-
-    /// The number of its crashes, if the call is being replayed only to be cancelled.
-    pub(super) fn cut_short_after(&self, index: u64) -> Option<u32> {
-        let deaths = self.annex.as_ref()?.deaths.get(&index)?;
-        deaths.is_cut_short.then_some(deaths.charged)
     }
 
     /// Whether a replay must do without a call that had begun, and on which the actor's other threads may have built.

@@ -91,18 +91,12 @@ fn wind_up(d: &mut Delivery, id: StepId, results: &mut [Value]) -> bool {
     cancel::spread(d, id);
     let is_cancelled = d.tables.cancellation(id).is_some();
     let job = d.tables.jobs.named(id.job);
-    let crashes = job.cut_short_after(id.index);
     if let Some(annex) = &mut job.annex {
         annex.close(id.index);
     }
     if is_cancelled && job.actor.is_some() {
         // The call may have taken effect all the same, and is replayed like any other.
-        let function = job.step_mut(id.index).spec.label.clone();
-        let failure = match crashes {
-            Some(crashes) => Failure::CallCutShort { function, crashes },
-            None => Failure::Cancelled { function },
-        };
-        results.fill(failure.into());
+        results.fill(Failure::Cancelled { function: job.step_mut(id.index).spec.label.clone() }.into());
     }
     is_cancelled
 }

@@ -72,14 +72,6 @@ def _run_callback(branch: Branch, callback: Callable[[Any], object], future: Any
         _note_end(branch)
 
 
-class _Callback(functools.partial[None]):
-    """`_run_callback`, with its branch and the user's function."""
-
-    def __reduce__(self) -> Any:
-        """In a checkpoint, which the step that added it is behind."""
-        return functools.partial, self.args[1:]
-
-
 def _note_end(branch: Branch) -> None:
     ended[branch.step, branch.id] = None
     if len(ended) > _MAX_ENDED:
@@ -157,7 +149,7 @@ def _follow_callbacks(futures: Any) -> None:
     def add_done_callback(self: Any, fn: Any) -> None:
         frame = sites.caller()
         branch = start("callback") if frame and not sites.is_by(frame, sites.Author.STANDARD_LIBRARY) else None
-        real(self, _Callback(_run_callback, branch, fn) if branch else fn)
+        real(self, functools.partial(_run_callback, branch, fn) if branch else fn)
 
     sites.replace(futures.Future, "add_done_callback", add_done_callback)
 

@@ -17,8 +17,6 @@ pub(super) const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
 const HANG_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a dormant task has to get back to where it was, so that it can be interrupted there and clean up.
 const RETURN_PATIENCE: Duration = Duration::from_secs(10);
-/// Nothing says how far a lost task had got beyond its last call. It is given this long, to enter a `try` that follows.
-const GRACE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Interruptions {
@@ -26,8 +24,6 @@ pub(crate) struct Interruptions {
     cancelled: BTreeMap<StepId, Option<(SessionId, u64)>>,
     /// When each of those that were dormant is no longer waited for.
     returning: BTreeMap<StepId, Time>,
-    /// The same for tasks that are being run again after a failure.
-    recovering: BTreeMap<StepId, Time>,
     /// Workers that go once their tasks have finished.
     retiring: BTreeSet<SessionId>,
     /// Workers that go at once, and are not heard meanwhile.
@@ -56,34 +52,22 @@ impl Whereabouts {
     }
 }
 
-/// Whether a task that had made calls has lost its process, and has yet to make them all again.
-fn is_repeating_calls(ledger: &Ledger, executor: &Executor, id: StepId) -> bool {
-    let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return false };
-    let is_behind = |attempt: &Attempt| attempt.replaying && !attempt.is_past(step);
-    let may_clean_up = job.actor.is_none() && !step.spec.deterministic && step.has_submitted();
-    may_clean_up && job.crashes() <= 1 && executor.attempts.get(&id.job).is_none_or(is_behind)
-}
-
 /// Whether others have seen a plain actor's call at work, and the actor's present state does not hold that yet.
 ///
-/// Such a call is never interrupted, so it would have taken effect. One that keeps crashing can still be cancelled.
+/// Such a call is never interrupted, so it would have taken effect. But its worker may have been killed to end it.
 fn is_owed(job: &Job, index: u64, attempt: Option<&Attempt>) -> bool {
     let Some(step) = job.step(index).filter(|_| job.actor.is_some() && !job.spec().is_concurrent()) else {
         return false;
     };
     let (has_submitted, yielded) = (step.has_submitted(), job.yielded(index));
     let is_behind = |it: &Attempt| it.is_pending || it.items < yielded || (has_submitted && it.outputs == 0);
-    (has_submitted || yielded > 0 || step.is_cut) && job.crashes() <= 1 && attempt.is_none_or(is_behind)
+    (has_submitted || yielded > 0 || step.is_cut) && job.crashes() == 0 && attempt.is_none_or(is_behind)
 }
 
 impl Interruptions {
-    pub fn cancel(&mut self, now: Time, ledger: &Ledger, executor: &Executor, step: StepId) {
-        let is_dormant = executor.is_returning(step.job) && executor.worker_of(step.job).is_none();
-        if is_dormant {
+    pub fn cancel(&mut self, now: Time, executor: &Executor, step: StepId) {
+        if executor.is_returning(step.job) && executor.worker_of(step.job).is_none() {
             self.returning.entry(step).or_insert(now + RETURN_PATIENCE);
-        }
-        if !is_dormant && !self.cancelled.contains_key(&step) && is_repeating_calls(ledger, executor, step) {
-            self.recovering.insert(step, now + RETURN_PATIENCE);
         }
         self.cancelled.entry(step).or_default();
     }
@@ -120,16 +104,10 @@ impl Interruptions {
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) -> Option<SessionId> {
         let mut doomed = None;
         self.returning.retain(|step, until| cx.now < *until && executor.is_returning(step.job));
-        self.recovering.retain(|step, until| {
-            if !is_repeating_calls(ledger, executor, *step) {
-                *until = (*until).min(cx.now + GRACE);
-            }
-            cx.now < *until && executor.attempts.get(&step.job).is_none_or(|attempt| !attempt.has_blocked)
-        });
-        self.look_at = self.returning.values().chain(self.recovering.values()).copied().min();
+        self.look_at = self.returning.values().copied().min();
         self.cancelled.retain(|step, told| {
             let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
-            if !cancel.force && (self.returning.contains_key(step) || self.recovering.contains_key(step)) {
+            if !cancel.force && self.returning.contains_key(step) {
                 return true;
             }
             let attempt = executor.attempts.get(&cancel.task);
