@@ -308,6 +308,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R282](bugs/R282-calls-wait-for-a-busy-loop.md): an actor's calls are slow while a coroutine computes on its thread's loop. **Still open, in whole or in part.**
 - [R283](bugs/R283-cancelled-task-committed-after-its-rollback.md): a cancelled task that had rolled back went on to commit.
 - [R284](bugs/R284-killed-call-was-cancelled-in-its-replay.md): a killed call that was cancelled in its replay harmed its actor.
+- [R286](bugs/R286-stuck-call-outlived-a-restart.md): `cancel` and `kill` no longer freed a stuck actor.
 - [R292](bugs/R292-moved-actor-calls-itself.md): an actor that had moved, with an open call to itself, could not call itself again.
 - [R312](bugs/R312-empty-handler-cost-an-image.md): a signal's handler that did nothing cost an image.
 - [R313](bugs/R313-draw-after-joblib.md): a task's draw after joblib's work differed in its replay.

@@ -74,7 +74,8 @@ _unpickled: list[_Source] | None = None
 def resuming() -> Iterator[None]:
     """The pending futures that are unpickled inside this are waited for again after it."""
     global _unpickled
-    _unpickled = sources = []
+    sources: list[_Source] = []
+    _unpickled = sources
     try:
         yield
     finally:

@@ -194,6 +194,13 @@ pub(super) fn kill(d: &mut Delivery, id: TaskId) {
     if !may_restart(job) {
         return bury(d, id, "it was killed by kill(), and max_restarts allows no more restarts".into());
     }
+    // That is how a stuck call is ended, so it is not run again even if others have seen it at work.
+    let first = job.indices().find(|index| job.is_open(*index)).map(|index| StepId { job: id, index });
+    if let Some(step) = first.filter(|_| job.has_one_thread()).filter(|step| d.tables.cancellation(*step).is_some()) {
+        let function = d.tables.step(step).expect("it is open").spec.label.clone();
+        return cancel::skip(d, step, Failure::Cancelled { function });
+    }
+    let job = d.tables.jobs.named(id);
     let open = job.indices().filter(|index| job.is_open(*index));
     let mut running: Vec<_> = open.take(if job.spec().is_concurrent() { usize::MAX } else { 1 }).collect();
     running.retain(|index| job.has_state() && retry_limit(job, *index).is_some());
