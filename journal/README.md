@@ -143,6 +143,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F258](bugs/F258-fixes-that-slow-programs.md): some fixes make programs many times slower, with no failure. **Still open, in whole or in part.**
 - [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened.
 - [F330](bugs/F330-streamed-command.md): an async actor that had streamed a command's output died in its replay.
+- [F350](bugs/F350-restore-overwrote-a-maps-file.md): a restore wrote over the file at the path of an actor's memory map.
+- [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.

@@ -10,6 +10,7 @@ from upwell._worker import inputs, pytorch, randomness
 from upwell._worker.checkpoints.checkpointer import Checkpointer as Checkpointer
 from upwell._worker.checkpoints.checkpointer import HiddenStateError
 from upwell._worker.checkpoints.files import overwritten as overwritten
+from upwell._worker.checkpoints.files import replaced as replaced
 from upwell._worker.checkpoints.files import shortened as shortened
 
 

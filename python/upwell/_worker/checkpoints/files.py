@@ -275,17 +275,28 @@ def _own_segment(mapping: Mapping, position: int, disk: disks.Disk, data: Any, f
 
 
 def _local_map(mapping: Mapping, position: int, disk: disks.Disk, data: bytes, fingerprint: bytes | None) -> mmap.mmap:
-    """Another machine lacks its file, or has one from before."""
-    assert mapping.path is not None
-    if disks.is_lost(mapping.path, disk):
-        os.makedirs(os.path.dirname(mapping.path), exist_ok=True)
-        with open(os.open(mapping.path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600), "wb") as file:
-            if os.fstat(file.fileno()).st_uid != os.geteuid():
-                raise pickle.UnpicklingError(f"{mapping.path} was its memory map, and here belongs to another user")
+    """Another machine may lack its file. One that is there is never written over, since it may be anybody's."""
+    path = mapping.path
+    assert path is not None
+    is_lost = disks.is_lost(path, disk)
+    if is_lost and not disks.exists(path):
+        os.makedirs(folder := os.path.dirname(path), exist_ok=True)
+        descriptor, draft = tempfile.mkstemp(prefix=".upwell-", dir=folder)
+        with open(descriptor, "wb") as file:
             file.write(data)
-            file.truncate()
-        maps.put_back.add(mapping.path)
+        os.rename(draft, path)
+        maps.put_back.add(path)
+    elif is_lost and disks.disk_of(path):
+        if os.lstat(path).st_uid != os.geteuid():
+            raise pickle.UnpicklingError(f"{path} was its memory map, and here belongs to another user")
+        with io.FileIO(path) as found:
+            if found.read(len(data) + 1) != data:
+                replaced.append(path)
     return _map(mapping, len(data), position, fingerprint)
+
+
+replaced: list[str] = []
+"""The mapped files that are on another disk than at the checkpoint, and hold something else."""
 
 
 def _read_map(mapping: Mapping, size_bytes: int, position: int, read: contents.Contents) -> mmap.mmap:

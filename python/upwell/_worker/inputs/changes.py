@@ -188,7 +188,7 @@ class _Change:
         if request.is_logged:
             if self._removed and self._is_move and target:
                 _follow_move(self._removed, target)
-            self._make_if_lost(done.disk)
+            self._make_if_lost(done.disk, target)
             if self._removed:
                 disks.take_away(self._removed)
         if self._removed:
@@ -275,16 +275,29 @@ class _Change:
             if os.path.isdir(source) and os.listdir(target) and os.stat(source).st_dev == os.stat(target).st_dev:
                 shutil.rmtree(source)
 
-    def _make_if_lost(self, disk: disks.Disk) -> None:
+    def _make_if_lost(self, disk: disks.Disk, target: str | None) -> None:
         with unrecorded(), contextlib.suppress(OSError):
             is_source_scratch = self._removed is not None and disks.is_remade(self._removed)
             if disks.is_lost(self._path, disk):
                 # What it took from a disk that is still there is another's by now.
-                is_local = disks.disk_of(self._removed or self._path) == disks.disk_of(self._path)
-                if is_source_scratch or is_local:
+                source = self._removed or self._path
+                is_local = disks.disk_of(source) == disks.disk_of(self._path)
+                if is_source_scratch or (is_local and (disks.is_lost(source, disk) or disks.is_put_back(source))):
                     self._act()
+                elif is_local and target and disks.is_remade(self._path):
+                    _copy_to_scratch(source, target)
             elif self._removed and is_source_scratch:
                 shutil.rmtree(self._removed) if os.path.isdir(self._removed) else os.remove(self._removed)
+
+
+def _copy_to_scratch(source: str, target: str) -> None:
+    """In place of a move. Native code may have made the source again, and may read it next. But it may be newer."""
+    if os.path.isdir(source) and not os.path.islink(source):
+        shutil.copytree(source, target, symlinks=True)
+    elif disks.exists(source):
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(target)
+        shutil.copy2(source, target, follow_symlinks=False)
 
 
 def was_claimed(request: Request, path: str) -> bool:

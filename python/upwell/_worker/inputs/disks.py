@@ -224,6 +224,11 @@ def note_put_back(paths: list[str]) -> None:
             os.setxattr(path, _PUT_BACK, b"")
 
 
+def is_put_back(path: str) -> bool:
+    folder, name = os.path.split(os.path.normpath(path))
+    return os.path.join(os.path.realpath(folder), name) in _put_back
+
+
 def take_away(path: str) -> None:
     """A replay has come to its logged removal. What the restore put back there had gone by it."""
     if not _put_back:
