@@ -12,5 +12,9 @@
 
 **Cost.** As for K4.
 
-**Still open.** An actor that [has pickles](../../docs/checkpoints.md) can still meet this, since resuming by line has been kept for GPUs.
-`checkpoints/pickled_thread_is_resumed_elsewhere.py` shows it. No fix has been tried.
+**With pickles.** Resuming by line has been kept for an actor that [has pickles](../../docs/checkpoints.md). A frame is now saved only if the jump leads to the copy of its line in which it waits,
+or to one that goes on alike, as a `while`'s does (`_worker/overlap/frames.py`). Otherwise there is no pickle just then. Of some 3,000 resumable calls in the standard library's functions with a `while` or a `finally`,
+that refuses 97 on Python 3.11, all in a `finally`. The test is `pickled_thread_is_resumed_elsewhere.py`.
+
+**Still open.** Such an actor's line is still begun anew, so it may wait for another object (`checkpoints/pickled_task_waits_on_another_object.py`), and a task loses its context.
+No fix has been tried for those.

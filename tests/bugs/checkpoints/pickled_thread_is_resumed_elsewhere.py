@@ -1,6 +1,6 @@
-# Bug K6: open.
-"""A thread of an actor that has pickles waits in a `finally` on its way to a `break`. It is resumed in another copy of
-that line, and goes round its loop again. It should stop at the end marker."""
+# Bug K6: fixed.
+"""A thread of an actor that has pickles waits in a `finally` on its way to a `break`. It was resumed in another copy of
+that line, and went round its loop again. It should stop at the end marker."""
 
 import queue
 import threading

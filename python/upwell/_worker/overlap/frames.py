@@ -21,6 +21,9 @@ from upwell._worker.overlap.positions import locals_of, may_keep_its_locals
 
 _AWAITING = {"GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE", "YIELD_FROM", "RESUME"}
 _HARMLESS = "LOAD_", "PUSH_NULL", "KW_NAMES", "PRECALL", "BUILD_TUPLE", "BINARY_SUBSCR", "EXTENDED_ARG", "NOP"
+_JUMPS = "JUMP_ABSOLUTE", "JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"
+_PASSING = "NOP", "EXTENDED_ARG", *_JUMPS
+_ENDS = "RETURN_", "RAISE_", "RERAISE"
 _COMPREHENSIONS = "<listcomp>", "<setcomp>", "<dictcomp>"
 
 
@@ -67,7 +70,8 @@ def _line_to_resume_at(code: CodeType, offset: int) -> int | None:
             return None
         depth += dis.stack_effect(each.opcode, each.arg)
         if depth == 1 and each.offset in starts:
-            return line if _can_jump(code, line := starts[each.offset], each.opname) else None
+            landing = _landing(code, line := starts[each.offset])
+            return line if landing is not None and _go_on_alike(instructions, landing, each.offset) else None
     return None
 
 
@@ -77,8 +81,37 @@ def _shares_variables(code: CodeType, instructions: list[dis.Instruction]) -> bo
     return has_closures and any(it.opname == "STORE_DEREF" and it.argval in code.co_cellvars for it in instructions)
 
 
-def _can_jump(code: CodeType, line: int, opname: str) -> bool:
-    """The interpreter knows best, so it is asked in a run of the function that ends before its first line."""
+def _go_on_alike(instructions: list[dis.Instruction], one: int, other: int) -> bool:
+    """A line may be compiled twice. The copies of a `while` lead to the same places. Those of a `finally` need not."""
+    places = {each.offset: place for place, each in enumerate(instructions)}
+
+    def step(place: int) -> tuple[Any, list[int]]:
+        passed = set()
+        while (each := instructions[place]).opname in _PASSING and place not in passed:
+            passed.add(place)
+            place = places[each.argval] if each.opname in _JUMPS else place + 1
+        if each.opname in _PASSING:  # An empty loop.
+            return None, []
+        if each.opname.startswith("POP_JUMP"):
+            ways = [places[each.argval], place + 1]
+            return each.opname.endswith("NONE"), ways[::-1] if each.opname.endswith(("FALSE", "NOT_NONE")) else ways
+        if each.opcode in dis.hasjrel or each.opcode in dis.hasjabs:
+            return each.opname, [places[each.argval], place + 1]
+        return (each.opname.removesuffix("_CHECK"), each.arg), [] if each.opname.startswith(_ENDS) else [place + 1]
+
+    left, seen = [(places[one], places[other])], set()
+    while left:
+        if (pair := left.pop()) not in seen and pair[0] != pair[1]:
+            seen.add(pair)
+            (deed, ways), (others_deed, others_ways) = map(step, pair)
+            if deed != others_deed:
+                return False
+            left += zip(ways, others_ways, strict=True)
+    return True
+
+
+def _landing(code: CodeType, line: int) -> int | None:
+    """Where a jump there leads. The interpreter is asked, in a run of the function that ends before its first line."""
     landed = []
 
     def trace(frame: Any, event: str, _argument: Any) -> Any:
@@ -86,7 +119,7 @@ def _can_jump(code: CodeType, line: int, opname: str) -> bool:
             with contextlib.suppress(ValueError):
                 first = frame.f_lineno
                 _jump(frame, line)
-                landed.append(dis.opname[code.co_code[frame.f_lasti]])
+                landed.append(frame.f_lasti)
                 _jump(frame, first)
             raise NotAtRestError
         return trace if frame.f_code is code else None
@@ -94,7 +127,7 @@ def _can_jump(code: CodeType, line: int, opname: str) -> bool:
     function = types.FunctionType(code, {}, closure=tuple(types.CellType() for _ in code.co_freevars))
     with contextlib.suppress(NotAtRestError), _tracing(trace):
         call(function, {}).send(None)
-    return landed == [opname]
+    return landed[0] if landed else None
 
 
 def _jump(frame: Any, line: int) -> None:
