@@ -145,6 +145,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F330](bugs/F330-streamed-command.md): an async actor that had streamed a command's output died in its replay.
 - [F350](bugs/F350-restore-overwrote-a-maps-file.md): a restore wrote over the file at the path of an actor's memory map.
 - [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it.
+- [F353](bugs/F353-bound-path-ends-in-nul.md): `bind` refused a Unix path that ended in NUL.
+- [F355](bugs/F355-actor-gives-up-root.md): an actor that had opened its log and given up root could not write to it after a recovery. **Still open, in whole or in part.**
+- [F356](bugs/F356-socket-lost-its-mode.md): a Unix socket that a replay bound again lost its mode.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -314,6 +317,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R292](bugs/R292-moved-actor-calls-itself.md): an actor that had moved, with an open call to itself, could not call itself again.
 - [R312](bugs/R312-empty-handler-cost-an-image.md): a signal's handler that did nothing cost an image.
 - [R313](bugs/R313-draw-after-joblib.md): a task's draw after joblib's work differed in its replay.
+- [R352](bugs/R352-joblib-moved-a-seeded-generator.md): a replay moved a generator that another thread had seeded during joblib's work.
+- [R354](bugs/R354-pause-with-an-empty-handler.md): an actor that an empty handler had woken from `signal.pause()` hung in its replay.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**

@@ -6,11 +6,10 @@
 
 **Cause.** A change counted as lost only on another file system or another machine.
 
-**Fix.** It also does if the machine has booted since, nothing in the temporary folder is older than that, and the file or its topmost folder there has gone (`_worker/inputs/disks.py`).
+**Still open.** `reboot_empties_temporary_folder.py` and `restart_empties_temporary_folder.py` in `tests/bugs/files` show it. The first changes the boot's ID. No real reboot has been tried.
 
-**Test.** `tests/bugs/files/reboot_empties_temporary_folder.py`, which changes the boot's ID. No real reboot has been tried.
+**A failed attempt.** A change also counted as lost if the machine had booted since, nothing in the temporary folder was older than that, and the file had gone. That made the first program right.
+But a tester of the fixes to files showed that it harmed files that had lasted. A command whose output had gone to that folder counted as lost, and appended to a ledger again (`reboot_runs_commands_again.py`).
+And a move into that folder [took a newer file](F351-replay-moved-a-newer-file.md). So it was undone.
 
-**Cost.** None with no reboot.
-
-**Still open.** A folder that is emptied with no reboot is not noticed (`restart_empties_temporary_folder.py`), since that looks like another task taking the file, which must not then come back.
-Nor is one on a disk of its own, one in which the sweep has spared something, or a second actor's files under the same topmost folder. And what was made before the actor's checkpoint is in no replay. Nothing has been tried for those.
+A folder that is emptied with no reboot looks like another task taking the file, which must not then come back. And what was made before the actor's checkpoint is in no replay.

@@ -6,7 +6,7 @@ an actor's replay took a new batch from an inbox to the temporary folder, and re
 **Found by** a tester of the fixes to files.
 
 **Cause.** A move was made again if its target was lost or scratch, and its source was on the same disk. That was taken to mean that the source was lost too. It never did for a scratch target,
-and F95's copies in savepoints and [F125's fix](F125-reboot-empties-temporary-folder.md) made more such targets.
+and F95's copies in savepoints and [an attempt at F125](F125-reboot-empties-temporary-folder.md), since undone, made more such targets.
 
 **Fix.** A move is made again only if its source is lost, scratch, or put back by the restore (`_worker/inputs/changes.py`). Any other source stays where it is. A scratch target is given a copy of it,
 since native code may have made it again and may read it next.

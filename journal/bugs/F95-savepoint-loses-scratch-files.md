@@ -23,7 +23,7 @@ An earlier fix passed over every such savepoint. That takes the history behind i
 
 **Tests.** `savepoint_loses_scratch_files.py`, `restore_brings_back_a_message.py` and `heavy_task_loses_scratch_file.py`, in `tests/bugs/files`.
 
-**Cost.** The noise of a step with temporary files is not made up for. A call that writes a new HDF5 file no longer takes 100 ms for a savepoint. A savepoint is up to 8 MB larger, and to remove a larger native file takes one more.
+**Cost.** The noise of a step with temporary files is not made up for. A call that writes a new HDF5 file no longer takes 100 ms for a savepoint. A savepoint is up to 8 MB larger, and to remove a larger native file takes one more. Each native `close` looks for every file that native code wrote before the savepoint: with 100 of those, 20,000 took 1.5 s, and not 0.09.
 
 **Still open.** Native code misses a file that native code, a command or an actor's own thread has removed, if the step is older than ten seconds, or if the file has no copy and the history has gone.
 In a task, that takes a death before the savepoint that follows the removal (`scratch_file_is_removed_as_its_task_dies.py`), or that it can have none just then.

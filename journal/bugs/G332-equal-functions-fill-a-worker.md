@@ -11,6 +11,6 @@ Functions whose captures differ are still bounded only by their number, as they 
 
 **Test.** `tests/bugs/extras/equal_functions_fill_a_worker.py`.
 
-**Cost.** One more hash of each function that is loaded. If more than two large and equal definitions are used by turns, they are unpickled again and again. Neither was measured.
+**Cost.** One more hash of each function that is loaded. If more than two large and equal definitions are used by turns, they are unpickled again and again: 90 calls by turns of three around a dictionary of 150,000 entries took 1.9 s, and not 0.2. The hash was not measured.
 
 The tester also saw that `max_calls` is now counted for each definition, and not for all equal ones together. That stays, since they are different functions.

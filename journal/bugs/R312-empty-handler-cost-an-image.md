@@ -10,4 +10,4 @@
 
 **Test.** `checkpoints/empty_handler_costs_an_image.py`.
 
-**Cost.** None. Any other handler costs what it did, since no replay could run it at the same point.
+**Cost.** It [broke `signal.pause()`](R354-pause-with-an-empty-handler.md), which has been mended. Any other handler costs what it did, since no replay could run it at the same point.

@@ -1,6 +1,6 @@
-# Bug F125: fixed.
-"""An actor appends to a file in the temporary folder, which a reboot empties. Its replay left out those writes, since
-the disk was the same. Right: the file has each once, whether the folder was emptied or not."""
+# Bug F125: open.
+"""An actor appends to a file in the temporary folder, which a reboot empties. Its replay leaves out those writes, since
+the disk is the same. Right: the file has each once, whether the folder was emptied or not."""
 
 from harness import *
 from _tools import *

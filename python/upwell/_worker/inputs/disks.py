@@ -10,7 +10,6 @@ import contextlib
 import functools
 import os
 import shutil
-import time
 import zlib
 from collections.abc import Iterable
 from os import close, fstat, fsync, listdir, lstat, stat, statvfs
@@ -71,28 +70,9 @@ def is_lost(path: str, disk: Disk) -> bool:
     if is_remade(path):
         return True
     present = disk_of(path)
-    has_booted = len(disk) > 1 and len(present) > 1 and disk[1] != present[1]
-    is_gone = has_booted and (disk[2] != present[2] or _was_swept(path))
+    is_elsewhere = len(disk) > 1 and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
     # `upwell replay` shows what the failed run saw, whatever disks it has.
-    return "UPWELL_REPLAY" not in os.environ and (disk[:1] != present[:1] or is_gone)
-
-
-def _was_swept(path: str) -> bool:
-    """Whether it lay in a temporary folder that was emptied as this machine booted."""
-    for folder in {os.path.normpath(os.environ.get("TMPDIR") or "/tmp"), "/tmp"}:
-        name = os.path.normpath(path).removeprefix(folder + os.sep).split(os.sep)[0]
-        if name and _has_gone_with_all(folder, name):
-            return True
-    return False
-
-
-@functools.cache
-def _has_gone_with_all(folder: str, name: str) -> bool:
-    """The answer is kept, since the replay goes on to make it again."""
-    with unrecorded(), contextlib.suppress(OSError):
-        booted_at, names = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME), listdir(folder)
-        return name not in names and all(lstat(os.path.join(folder, each)).st_ctime >= booted_at for each in names)
-    return False
+    return "UPWELL_REPLAY" not in os.environ and (disk[:1] != present[:1] or is_elsewhere)
 
 
 def remade() -> dict[str, str]:
@@ -204,7 +184,6 @@ def _descriptor_of(path: str) -> int | None:
 def note_restore(put_back: list[str]) -> None:
     """For a process that has been restored from an image, which had to make these files and folders."""
     _disk.cache_clear()
-    _has_gone_with_all.cache_clear()
     _put_back.clear()
     note_put_back(put_back)
 

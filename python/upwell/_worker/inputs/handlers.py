@@ -39,7 +39,7 @@ def _does_nothing(code: CodeType | None) -> bool:
 
 
 def install() -> None:
-    real_set, real_get = signal.signal, signal.getsignal
+    real_set, real_get, real_pause = signal.signal, signal.getsignal, signal.pause
 
     def set_handler(signalnum: int, handler: Any) -> Any:
         code = getattr(getattr(handler := as_given(handler), "func", handler), "__code__", None)
@@ -49,5 +49,11 @@ def install() -> None:
             real_set(signalnum, _Heard(handler, author) if is_heard and not _does_nothing(code) else handler)
         )
 
+    def pause() -> None:
+        """Even an empty handler ends it."""
+        real_pause()
+        Noise.note()
+
+    sites.replace(signal, "pause", pause)
     sites.replace(signal, "signal", set_handler)
     sites.replace(signal, "getsignal", lambda signalnum: as_given(real_get(signalnum)))

@@ -138,7 +138,8 @@ def _translate_bound_host() -> None:
             ):
                 address = _real_host(), *address[1:]
         path = os.fsdecode(address) if self.family == socket.AF_UNIX and isinstance(address, str | bytes) else ""
-        asker = outside.asker() if path and path[0] != "\0" else None
+        path = path.partition("\0")[0]  # An abstract address begins with one.
+        asker = outside.asker() if path else None
         with sockets.binding(asker[0], path) if asker else contextlib.nullcontext():
             datagrams.note_listening(self)
             real(self, address)

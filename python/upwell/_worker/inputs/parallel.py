@@ -55,11 +55,11 @@ def _adapt(module: Any) -> None:
 def _all_at_once(site: int, outputs: Iterator[Any]) -> Iterator[Any]:
     from upwell._worker import randomness  # That imports this package.
 
-    chosen = randomness.chosen()
+    chosen = randomness.chosen_by_reading()
     yield next(outputs)  # This only says that the work has begun.
     results = list(outputs)
     # To pickle a piece such as `np.random.normal` reads the generator's state, at no fixed point among the draws.
-    for generator in () if process.actor else sorted(randomness.chosen() - chosen, key=lambda it: it.name):
+    for generator in () if process.actor else sorted(randomness.chosen_by_reading() - chosen, key=lambda it: it.name):
         generator.keep_to_first_state(site_of(site, generator.name))
     yield from _as_before(site, results)
 

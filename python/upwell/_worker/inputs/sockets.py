@@ -47,6 +47,7 @@ def binding(frame: FrameType, path: str) -> Iterator[None]:
     That one may still listen, if its worker is frozen or leaving. So all attempts give theirs the same time.
     """
     request = outside.Request(sites.at(frame, "bind", outside.path_of(path)))
+    status = None
     if not request.is_logged:
         stamp_ns = request.carry_out(lambda: None if disks.exists(path) else time.time_ns())
         outside.save()
@@ -62,6 +63,9 @@ def binding(frame: FrameType, path: str) -> Iterator[None]:
     if stamp_ns:
         with unrecorded(), contextlib.suppress(OSError):
             os.utime(path, ns=(stamp_ns, stamp_ns))
+            if status and status.st_mtime_ns == stamp_ns:  # The replay leaves out the changes to these too.
+                os.chmod(path, stat.S_IMODE(status.st_mode))
+                os.chown(path, status.st_uid, status.st_gid)
 
 
 def _check_sockets(socket: Any) -> None:

@@ -87,8 +87,8 @@ def end_task() -> None:
         drawn.pop().begin_anew()
 
 
-def chosen() -> set[Generator]:
-    return {it for it in _generators.values() if it.chosen_stream()}
+def chosen_by_reading() -> set[Generator]:
+    return {it for it in _generators.values() if (stream := it.chosen_stream()) and not stream.was_set}
 
 
 def names() -> dict[int, Any]:

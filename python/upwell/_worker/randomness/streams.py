@@ -62,6 +62,8 @@ class Stream:
         """An earlier attempt may have drawn the same numbers."""
         self.is_new = is_new
         """No task has given it a seed that is recorded."""
+        self.was_set = False
+        """Its owner has not only read the state."""
 
     def save(self) -> tuple[Any, ...]:
         return self.seed, self.state, self.is_chosen
@@ -204,6 +206,7 @@ class Generator(abc.ABC):
             self._stream.is_chosen = name != "seed" or any(value is not None for value in (*args, *keywords.values()))
             if self._stream.is_chosen:
                 with self._lock:
+                    self._stream.was_set |= not name.startswith("get")
                     self._stream.seed, self._stream.state, self._stream.is_new = None, None, False
                     self._holder = _MAIN
                     return real(*args, **keywords)

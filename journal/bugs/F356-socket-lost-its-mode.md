@@ -1,0 +1,13 @@
+# F356: a Unix socket that a replay bound again lost its mode
+
+**How it showed.** An actor bound a path and gave it the mode `0o660`. After a recovery it had `0o755`, and nothing was said.
+
+**Found by** a tester of the last fixes.
+
+**Cause.** The replay made a new socket, and left out the `chmod` as done.
+
+**Fix.** The new socket is given the mode and the owner of the lost attempt's, which it replaces (`_worker/inputs/sockets.py`).
+
+**Test.** `reruns/socket_loses_its_mode.py`.
+
+**Cost.** None with no failure. If something else has removed the old socket, the new one has the default mode.
