@@ -48,6 +48,29 @@ A third was measured at `ae854e6`, shortly before its end.
 | Ordinary code, when a node dies: work lost, s | 0.10 (0.09–0.12) | 0.26 (0.25–0.28) |
 | The longest that a simulator stood still, s | 2.0 (1.4–2.1) | 3.5 (3.2–3.8) |
 
+The last was measured at `e65e3a4`. What followed only undid or narrowed fixes.
+
+| | `d39d859` | `e65e3a4` |
+|---|---|---|
+| Ordinary code: useful utilisation | 61.2% (60.9–61.7) | 50.9% (50.2–52.0) |
+| Task p99, ms | 6.7 (6.4–6.7) | 9.7 (9.3–9.9) |
+| Actor call p99, ms | 5.8 (5.8–6.2) | 11.0 (10.7–11.8) |
+| Declared code: useful utilisation | 73.7% (73.5–73.8) | 59.5% (59.1–59.7) |
+| Task p99, ms | 4.1 (4.0–4.2) | 6.5 (6.3–6.5) |
+| Actor call p99, ms | 3.8 (3.8–4.0) | 8.0 (7.8–8.2) |
+| Ordinary code, when a node dies: work lost, s | 0.11 (0.09–0.11) | 0.23 (0.23–0.26) |
+| The longest that a simulator stood still, s | 1.8 (1.4–2.0) | 3.4 (2.7–4.5) |
+
+The job also ran as ordinary code on four network namespaces, each with one core for its node and twenty simulators, three times each in turn on a quiet machine. All eighteen runs ended right.
+Its check allows a stall of 10 s, **which two runs of three missed**. Declared code was not run again in this way.
+
+| | `d39d859` | `dacacbe` |
+|---|---|---|
+| Useful utilisation with no cap on the links | 50.9% (50.3–54.6) | 35.7% (33.7–40.4) |
+| With links of 100 Mbit/s | 55.2% (53.2–57.0) | 39.7% (38.6–40.9) |
+| With those, when a machine dies: work lost, s | 3.3 (2.8–4.2) | 7.7 (6.6–8.0) |
+| The longest that a simulator stood still, s | 5.9 (4.5–6.1) | 11.2 (7.5 to 15 or more) |
+
 Costs that this job does not show:
 
 - [A threaded actor's calls](bugs/L6-hogwild.md) no longer compute in parallel.
@@ -58,6 +81,7 @@ Costs that this job does not show:
   At the death in another run, 77 of 85 actors had none. So the dead node's were replayed from their constructors, on three cores that were already full. The link has no more to give: under the cap
   the learner makes only 49 to 56% of its updates. It would take images that share their pages between actors.
 - A call that changes [a file which a native library has locked](bugs/K12-library-keeps-a-locked-file.md) waits for an image.
+- Several kinds of program are [5 to 300 times slower](bugs/F258-fixes-that-slow-programs.md), with no failure.
 - An actor's image takes about 8 MB on each of three disks.
 - [A change to a file](bugs/F1-changes-made-again.md) waits for two saves, and so does [a commit in SQLite](bugs/F10-sqlite-in-a-replay.md).
 - [An actor with a GPU](bugs/G14-gpu-actor-goes-on-from-other-weights.md) is saved with every reply.
