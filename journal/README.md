@@ -219,6 +219,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K291](bugs/K291-image-forgets-affinity.md): an image lost its actor's affinity, niceness, scheduling policy and group.
 - [K310](bugs/K310-second-death-removed-a-segment.md): an actor's second death removed its segment of shared memory.
 - [K311](bugs/K311-librarys-descriptor-stopped-pickles.md): a library's descriptor and a small number in a cleanup stopped an actor's pickles.
+- [K357](bugs/K357-pickle-of-a-thread-crashes-python.md): on Python 3.10, saving a thread's frame can crash the interpreter. **Still open, in whole or in part.**
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.

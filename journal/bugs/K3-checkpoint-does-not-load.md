@@ -14,4 +14,7 @@ That includes the constructor, whose inputs are now logged. And by default [the 
 **Cost.** As for K2.
 
 **Still open.** A pickle that does not load is still fatal if it went with a call's reply, or if the fallback begins at another such pickle.
-`checkpoints/replys_pickle_does_not_load.py` shows it. No fix has been tried.
+`checkpoints/replys_pickle_does_not_load.py` shows it.
+
+**An attempt.** A class whose hooks must load it is tried in a fork only once. Trying it at every pickle made that program right. But a call of that small actor then took 16 ms and not 1, on a crowded machine.
+And it tries only the last instance of each class, cannot be done beside a GPU, and forks beside the actor's threads with each reply, which [can stall it for a minute](K7-pickling-harms-the-actor.md). So it was left out.

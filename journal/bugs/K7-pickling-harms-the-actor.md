@@ -16,4 +16,7 @@
 measured only if it turns to pickles, which then copy its large globals, and that look cannot fail an import. The tests are `birth_runs_hooks_of_globals.py` and `import_fails_in_an_actor.py`.
 
 **Still open.** An actor that [has pickles](K4-pickle-is-trusted.md#still-open) can still meet this in the hooks that are run and in the trial's fork.
-`checkpoints/pickle_harms_live_object.py` shows it. No fix has been tried.
+`checkpoints/pickle_harms_live_object.py` shows it.
+
+**A failed attempt.** An object of pure Python was saved as its attributes without its hooks being asked at all. That made the program right. But only the hooks say that an object is to be looked up and not copied:
+a library's single `Unit` came back as a second one, and `is` gave a wrong answer with nothing said. One test in `tests/recovery/test_trust.py` failed too. To ask the hooks in a fork has not been tried.

@@ -18,4 +18,7 @@ while turns are held back for an image.
 
 **Still open.** It is still a timeout that says that a replay has differed. The wait for a future that was never begun (`_futures.py`, ten
 seconds) goes by the plain clock, so a freeze just then may let a task's re-run take its futures in another order. So does a replay that is that much slower to begin it.
-`extras/slow_replay_reorders_futures.py` shows it. No fix has been tried.
+`extras/slow_replay_reorders_futures.py` shows it.
+
+**A failed attempt.** With no limit on that wait, the program was right. But a replay that differs, and never asks for its second future, then gave no answer in 25 s, since its first was held back for good.
+With the limit it answers. A longer limit would only move the line. To keep that wait by a `WakingClock`, which would cover the freeze, has not been tried.
