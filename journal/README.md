@@ -144,10 +144,11 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened.
 - [F330](bugs/F330-streamed-command.md): an async actor that had streamed a command's output died in its replay.
 - [F350](bugs/F350-restore-overwrote-a-maps-file.md): a restore wrote over the file at the path of an actor's memory map.
-- [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it.
+- [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it. **Still open, in whole or in part.**
 - [F353](bugs/F353-bound-path-ends-in-nul.md): `bind` refused a Unix path that ended in NUL.
 - [F355](bugs/F355-actor-gives-up-root.md): an actor that had opened its log and given up root could not write to it after a recovery. **Still open, in whole or in part.**
 - [F356](bugs/F356-socket-lost-its-mode.md): a Unix socket that a replay bound again lost its mode.
+- [F358](bugs/F358-many-files-made-children-repeat.md): the children of a task with many open files appended twice.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.

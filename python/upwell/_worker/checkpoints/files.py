@@ -259,9 +259,9 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
         with io.FileIO(mapping.path) as file:
             return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))
     memory.flush()
-    is_whole = not mapping.offset and len(memory) == os.stat(mapping.path).st_size
+    is_whole = not mapping.offset and len(memory) == (status := os.stat(mapping.path)).st_size
     if is_whole and len(memory) <= maps.MAX_SEARCHED_BYTES and (disk := disks.disk_of(mapping.path)):
-        return _local_map, (mapping, memory.tell(), disk, memory[:], _fingerprint(memory))
+        return _local_map, (mapping, memory.tell(), disk, status.st_uid, memory[:], _fingerprint(memory))
     return _map, (mapping, len(memory), memory.tell(), _fingerprint(memory))
 
 
@@ -274,7 +274,9 @@ def _own_segment(mapping: Mapping, position: int, disk: disks.Disk, data: Any, f
     return segments.make_again(mapping.path, data, position)
 
 
-def _local_map(mapping: Mapping, position: int, disk: disks.Disk, data: bytes, fingerprint: bytes | None) -> mmap.mmap:
+def _local_map(
+    mapping: Mapping, position: int, disk: disks.Disk, owner: int, data: bytes, fingerprint: bytes | None
+) -> mmap.mmap:
     """Another machine may lack its file. One that is there is never written over, since it may be anybody's."""
     path = mapping.path
     assert path is not None
@@ -287,7 +289,7 @@ def _local_map(mapping: Mapping, position: int, disk: disks.Disk, data: bytes, f
         os.rename(draft, path)
         maps.put_back.add(path)
     elif is_lost and disks.disk_of(path):
-        if os.lstat(path).st_uid != os.geteuid():
+        if os.lstat(path).st_uid not in (owner, os.geteuid()):
             raise pickle.UnpicklingError(f"{path} was its memory map, and here belongs to another user")
         with io.FileIO(path) as found:
             if found.read(len(data) + 1) != data:

@@ -293,7 +293,7 @@ class _Change:
 def _copy_to_scratch(source: str, target: str) -> None:
     """In place of a move. Native code may have made the source again, and may read it next. But it may be newer."""
     if os.path.isdir(source) and not os.path.islink(source):
-        shutil.copytree(source, target, symlinks=True)
+        shutil.copytree(source, target, symlinks=True, dirs_exist_ok=True)
     elif disks.exists(source):
         with contextlib.suppress(FileNotFoundError):
             os.remove(target)

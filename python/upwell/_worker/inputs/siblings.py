@@ -52,12 +52,15 @@ def begin() -> None:
     _watch()
     _descriptors.clear()
     _regions.clear()
+    pipes = set()
     with unrecorded():
         for descriptor in map(int, os.listdir("/proc/self/fd")):
             with contextlib.suppress(OSError):
                 _descriptors[descriptor] = (status := fstat(descriptor)).st_dev, status.st_ino
+                if stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
+                    pipes.add(status.st_ino)
         _regions.update(region.groups()[:2] for region in _SHARED_REGION.finditer(_read("maps")))
-    Noise.watch_pipes([inode for _, inode in _descriptors.values()])
+    Noise.watch_pipes(list(pipes))
     _has_heard = False
 
 
