@@ -141,7 +141,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F252](bugs/F252-subclass-of-a-raw-file-broke-commands.md): a subclass of `io.FileIO` made every later command raise.
 - [F257](bugs/F257-replay-says-something-else-over-tls.md): a replay that says something else over TLS raises. **Still open, in whole or in part.**
 - [F258](bugs/F258-fixes-that-slow-programs.md): some fixes make programs many times slower, with no failure. **Still open, in whole or in part.**
-- [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened.
+- [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened. **Still open, in whole or in part.**
 - [F330](bugs/F330-streamed-command.md): an async actor that had streamed a command's output died in its replay.
 - [F350](bugs/F350-restore-overwrote-a-maps-file.md): a restore wrote over the file at the path of an actor's memory map.
 - [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it. **Still open, in whole or in part.**
@@ -221,6 +221,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K310](bugs/K310-second-death-removed-a-segment.md): an actor's second death removed its segment of shared memory.
 - [K311](bugs/K311-librarys-descriptor-stopped-pickles.md): a library's descriptor and a small number in a cleanup stopped an actor's pickles.
 - [K357](bugs/K357-pickle-of-a-thread-crashes-python.md): on Python 3.10, saving a thread's frame can crash the interpreter. **Still open, in whole or in part.**
+- [K370](bugs/K370-restore-overwrote-anothers-segment.md): a restore overwrote somebody else's segment of shared memory.
+- [K371](bugs/K371-segment-outlives-its-actor.md): a segment of shared memory outlives the actor that made it. **Still open, in whole or in part.**
+- [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor. **Still open, in whole or in part.**
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
@@ -254,7 +257,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O142](bugs/O142-replay-after-a-savepoint.md): `upwell replay` could not run a call of an actor that had a savepoint.
 - [O144](bugs/O144-shutdown-in-a-job.md): a submitted script's `shutdown()` left its groups and named actors in the way of its next `init()`.
 - [O150](bugs/O150-thread-cannot-close.md): a script's thread could not close what it had opened during an attempt at a snapshot.
-- [O290](bugs/O290-preemption-and-ended-children.md): Slurm's warning killed a worker whose only child had long ended.
+- [O290](bugs/O290-preemption-and-ended-children.md): Slurm's warning killed a worker whose only child had long ended. **Still open, in whole or in part.**
 - [O295](bugs/O295-slurm-node-killed-as-it-starts.md): under Slurm, a node that was killed as it started was not started again.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**

@@ -12,4 +12,6 @@
 
 **Cost.** One `utime` for each such `bind`.
 
-**Limits.** It takes a file system that keeps nanoseconds, and a worker that did not freeze between the two calls. An abstract address or a fixed port cannot be taken from a frozen worker on the same machine.
+**Limits.** It takes a file system that keeps nanoseconds, and a worker that did not freeze between the two calls.
+
+**Still open.** An abstract address or a fixed port cannot be taken from a frozen worker on the same machine, so an actor whose constructor binds one dies in its replay there (`reruns/frozen_listener_keeps_its_address.py`). No fix has been tried.

@@ -6,7 +6,7 @@
 
 **Cause.** A segment's pickle holds only its name. No other machine has that, and Python's resource tracker removes it when its maker dies.
 
-**Fix.** The contents of a segment that the actor's process has made go into its pickle, and a restore makes it again under the same name (`checkpoints/segments.py`). Such an actor is saved with each reply, as for any writable map.
+**Fix.** The contents of a segment that the actor's process has made go into its pickle, and a restore makes it again under the same name, [if that is free](K370-restore-overwrote-anothers-segment.md) (`checkpoints/segments.py`). Such an actor is saved with each reply, as for any writable map.
 
 **Test.** `commands/own_shared_memory_is_gone.py`.
 

@@ -10,4 +10,6 @@
 
 **Test.** `commands/slurm_preemption_after_a_child_ended.py`.
 
-**Cost.** None. The kernel does not say when a child ended, so one of those three kinds still costs a retry or a restart, however long ago that was, unless it has been waited for.
+**Cost.** None.
+
+**Still open.** The kernel does not say when a child ended, so one of those three kinds still costs a retry or a restart, however long ago that was, unless it has been waited for (`commands/slurm_preemption_after_a_child_was_ended.py`). No fix has been tried.

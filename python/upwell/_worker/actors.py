@@ -392,6 +392,8 @@ class HostedActor:
             self.warn("maps", checkpoints.explain_overwritten_map(path))
         for path in checkpoints.replaced:
             self.warn("disks", f"has been recovered where {path}, which it maps, is another file. Use a shared folder.")
+        for path in checkpoints.renamed:
+            self.warn("segments", f"has been recovered where {path} is taken. Its shared memory has another name now.")
         for path in checkpoints.shortened:
             self.warn("files", f"has been recovered where {path} lacks what it had written. Use a shared folder.")
 

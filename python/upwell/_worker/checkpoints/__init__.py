@@ -12,6 +12,7 @@ from upwell._worker.checkpoints.checkpointer import HiddenStateError
 from upwell._worker.checkpoints.files import overwritten as overwritten
 from upwell._worker.checkpoints.files import replaced as replaced
 from upwell._worker.checkpoints.files import shortened as shortened
+from upwell._worker.checkpoints.segments import renamed as renamed
 
 
 def state_of(instance: Any) -> Any:

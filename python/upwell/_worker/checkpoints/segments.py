@@ -17,8 +17,10 @@ from upwell._worker.inputs.maps import MAX_SEARCHED_BYTES
 _FOLDER = os.path.realpath("/dev/shm")
 _MAX_SEGMENTS = 64
 _made: set[str] = set()
-_remade: set[str] = set()
-"""Only these go to the resource tracker. One that has outlived its maker may be meant to."""
+_remade: dict[str, str] = {}
+"""Each with its name now. Only these go to the resource tracker. One that has outlived its maker may be meant to."""
+renamed: list[str] = []
+"""Those whose names were taken when they had to be made again."""
 is_trial = False
 """This is a fork that only tries a pickle, while the actor goes on with the segments."""
 
@@ -66,16 +68,31 @@ def adopt(path: str, size_bytes: int) -> bool:
 
 def make_again(path: str, data: Any, position: int) -> mmap.mmap:
     """It has its full size only once it has its contents."""
-    shm_open, name = importlib.import_module("_posixshmem").shm_open, f"/{os.path.basename(path)}"
-    descriptor = os.memfd_create("trial") if is_trial else shm_open(name, os.O_RDWR | os.O_CREAT, 0o600)
+    descriptor = os.memfd_create("trial") if is_trial else _open_own(path)
     with io.BufferedRandom(io.FileIO(descriptor, "r+")) as file:
         file.write(data)
         file.truncate()
         memory = mmap.mmap(file.fileno(), len(data))
-    _made.add(path)
-    _remade.add(path)
     memory.seek(position)
     return memory
+
+
+def _open_own(path: str) -> Any:
+    """One that has the name already may be anybody's, so the actor's then gets another."""
+    shm_open, name = importlib.import_module("_posixshmem").shm_open, f"/{os.path.basename(path)}"
+    if path in _remade:
+        name = _remade[path]
+        descriptor = shm_open(name, os.O_RDWR | os.O_CREAT, 0o600)
+    else:
+        try:
+            descriptor = shm_open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+        except FileExistsError:
+            name = f"/psm_{os.urandom(8).hex()}"
+            descriptor = shm_open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+            renamed.append(path)
+    _made.add(_path_of(name))
+    _remade[path] = name
+    return descriptor
 
 
 def reduce_own(segment: Any) -> tuple[Any, ...] | None:
@@ -92,5 +109,7 @@ def _attach(segment: Any, attributes: dict[str, Any]) -> None:
     vars(segment).update(attributes)
     if segment._mmap is not None:
         segment._buf = memoryview(segment._mmap)
-    if _path_of(segment._name) in _remade and getattr(segment, "_track", True) and not is_trial:
-        importlib.import_module("multiprocessing.resource_tracker").register(segment._name, "shared_memory")
+    if not is_trial and (name := _remade.get(_path_of(segment._name))):
+        segment._name = name
+        if getattr(segment, "_track", True):
+            importlib.import_module("multiprocessing.resource_tracker").register(segment._name, "shared_memory")
