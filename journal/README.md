@@ -313,7 +313,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work. **Still open, in whole or in part.**
 - [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
 - [R277](bugs/R277-replay-waits-for-a-callback.md): a replay waited 30 s for a thread's callback, in each run of a loop.
-- [R278](bugs/R278-finalizer-slowed-every-call.md): one finalizer's call made every later call of its actor wait for a checkpoint.
+- [R278](bugs/R278-finalizer-slowed-every-call.md): one finalizer's call made every later call of its actor wait for a checkpoint. **Still open, in whole or in part.**
 - [R281](bugs/R281-repr-and-id-disagree.md): a default `repr` and `id` disagree in a replay. **Still open, in whole or in part.**
 - [R282](bugs/R282-calls-wait-for-a-busy-loop.md): an actor's calls are slow while a coroutine computes on its thread's loop. **Still open, in whole or in part.**
 - [R283](bugs/R283-cancelled-task-committed-after-its-rollback.md): a cancelled task that had rolled back went on to commit.

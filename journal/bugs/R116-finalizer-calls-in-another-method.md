@@ -6,7 +6,7 @@
 
 **Cause.** When the collector runs depends on every allocation, the engine's too, and is not recorded.
 
-**Fix.** Once a call or a kill has been made during a collection, that reply goes with a checkpoint, as for [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed). Later replays have [no collections](R278-finalizer-slowed-every-call.md).
+**Fix.** Once a call or a kill has been made during a collection, that reply and every later one goes with a checkpoint, as for [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed). That [is slow](R278-finalizer-slowed-every-call.md).
 
 **Test.** `tests/bugs/reruns/finalizer_calls_in_another_method.py`.
 

@@ -4,10 +4,9 @@
 
 **Found by** a tester of the fix for [R116](R116-finalizer-calls-in-another-method.md), which had caused it.
 
-**Cause.** That fix let no finished call be replayed, since the collector might run in it.
+**Cause.** That fix lets no finished call be replayed, since the collector might run in it.
 
-**Fix.** Only a call in which the collector made one is checkpointed. From then on a plain actor's collector is held while finished calls are replayed. Its calls took 0.3 ms.
+**Still open.** `tests/bugs/reruns/finalizers_call_slows_every_later_one.py` shows it.
 
-**Test.** `tests/bugs/reruns/finalizers_call_slows_every_later_one.py`.
-
-**Cost.** Such a replay keeps its cyclic garbage until it is over. An actor with threads or coroutines, whose collector cannot be held, still tries a checkpoint with each reply.
+**A failed attempt.** Only a call in which the collector had made one was checkpointed, and a plain actor's collector was held while finished calls were replayed. Its calls took 0.3 ms.
+But a tester of the last fixes showed that such a replay kept all its garbage: 2 GB for an actor of 48 MB. That could kill every replay, so it was undone.

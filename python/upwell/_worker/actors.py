@@ -264,10 +264,9 @@ class HostedActor:
         return not run.deterministic and not self.settings.keeps_no_history and self.inputs.is_saveable
 
     def needs_saving_for_finalizers(self) -> bool:
-        """A plain actor's replay has no collections, so only the calls in which they mattered must not be replayed."""
-        has_called = Noise.take_collectors_calls()
-        self.has_finalizers |= has_called
-        return has_called or (self.has_finalizers and self.background is not None)
+        """The collector would run at other moments in a replay, so no finished call must be replayed."""
+        self.has_finalizers |= Noise.take_collectors_calls()
+        return self.has_finalizers
 
     def is_due_at_birth(self, run: Run) -> bool:
         """Whether its constructor's reply needs a checkpoint."""

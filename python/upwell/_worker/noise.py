@@ -26,20 +26,6 @@ _IN_TLS = {
 }
 """What is said over a connection does not depend on its keys."""
 
-_thresholds: list[tuple[int, int, int]] = []
-"""The collector's own, while it is held."""
-
-
-def hold_collector(is_held: bool) -> None:
-    """While finished calls are replayed. A finalizer's call would be one that they had not made."""
-    if is_held and not _thresholds:
-        _thresholds.append(gc.get_threshold())
-        gc.set_threshold(0)
-    elif _thresholds and not is_held:
-        before = _thresholds.pop()
-        if not gc.get_threshold()[0]:
-            gc.set_threshold(*before)
-
 
 def install() -> None:
     Noise.watch()

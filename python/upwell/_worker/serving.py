@@ -88,8 +88,6 @@ class Worker:
         while True:
             order = self._orders.next_order()
             actor = process.actor
-            if actor is not None and actor.has_finalizers:
-                noise.hold_collector(type(order) is Run and order.finished and actor.background is None)
             if type(order) is Run:
                 if actor is None:
                     if self._is_new:

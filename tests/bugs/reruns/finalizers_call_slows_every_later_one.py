@@ -1,6 +1,6 @@
-# Bug R278: fixed.
+# Bug R278: open, now and then.
 """Once, an actor drops an object that is in a cycle, and whose `__del__` kills a helper. From then on each of its calls
-waited for a checkpoint."""
+waits for a checkpoint."""
 
 import gc
 
