@@ -1,6 +1,6 @@
-# Bug R273: open.
+# Bug R273: open, now and then.
 """A task has taken a lease, which its `finally` gives back. Its node dies as it is cancelled. It is never run again,
-so the lease is kept."""
+so the lease is kept. All is well only if it has begun again before the cancel comes."""
 
 from _tools import *
 
