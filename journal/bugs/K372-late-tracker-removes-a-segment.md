@@ -4,6 +4,12 @@
 
 **Found by** its author, while fixing [K370](K370-restore-overwrote-anothers-segment.md), whose test at first killed the actor twice.
 
-**Cause.** A restore takes over a segment that is still there ([K255](K255-restore-overwrote-shared-memory.md)). Nothing makes it wait for the dead worker's tracker, which may remove that just afterwards.
+**Cause.** A restore takes over a segment that is still there ([K255](K255-restore-overwrote-shared-memory.md)). Nothing made it wait for the dead worker's tracker, which may remove that just afterwards.
 
-**Still open.** `commands/late_tracker_removes_shared_memory.py` holds the tracker back, and shows the removal. No fix has been tried. A segment that the code has taken from the tracker is safe, until a restore has had to make it again.
+**Fix.** A pickle names the tracker, and a restore first waits for that to end, for up to five seconds.
+
+**Test.** `commands/slow_tracker_removes_shared_memory.py`.
+
+**Cost.** That wait, which is taken in full beside a frozen worker on the same machine. Not measured otherwise.
+
+**Still open.** A tracker may be later still, as when a child of the dead worker keeps it alive: `commands/late_tracker_removes_shared_memory.py`. To wait without limit would hang the actor. A segment that the code has taken from the tracker is safe, until a restore has had to make it again.

@@ -254,7 +254,7 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
         if len(memory) <= maps.MAX_BYTES and process.actor and not process.actor.background:
             maps.paths.add(mapping.path)  # So the next call's re-run has a view of it.
         disk, data = disks.disk_of(mapping.path), pickle.PickleBuffer(memory)
-        return _own_segment, (mapping, memory.tell(), disk, data, _fingerprint(memory))
+        return _own_segment, (mapping, memory.tell(), disk, data, _fingerprint(memory), segments.tracker())
     if not mapping.is_writable:
         with io.FileIO(mapping.path) as file:
             return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))
@@ -265,9 +265,18 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     return _map, (mapping, len(memory), memory.tell(), _fingerprint(memory))
 
 
-def _own_segment(mapping: Mapping, position: int, disk: disks.Disk, data: Any, fingerprint: bytes | None) -> mmap.mmap:
+def _own_segment(
+    mapping: Mapping,
+    position: int,
+    disk: disks.Disk,
+    data: Any,
+    fingerprint: bytes | None,
+    tracker: tuple[int, bytes] | None,
+) -> mmap.mmap:
     """One that has outlived its maker may have what others have written since, and so is like any writable map."""
     assert mapping.path is not None
+    if tracker:
+        segments.await_tracker(*tracker)
     with contextlib.suppress(FileNotFoundError):
         if not disks.is_lost(mapping.path, disk) and segments.adopt(mapping.path, len(data)):
             return _map(mapping, len(data), position, fingerprint)

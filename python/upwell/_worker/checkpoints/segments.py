@@ -9,13 +9,18 @@ import importlib
 import io
 import mmap
 import os
+import sys
+import time
 from typing import Any
 
+from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs.maps import MAX_SEARCHED_BYTES
 
 _FOLDER = os.path.realpath("/dev/shm")
 _MAX_SEGMENTS = 64
+_TRACKER_WAIT_S = 5
+"""A tracker lives on with a frozen worker, or with a child that has outlived a dead one."""
 _made: set[str] = set()
 _remade: dict[str, str] = {}
 """Each with its name now. Only these go to the resource tracker. One that has outlived its maker may be meant to."""
@@ -57,6 +62,31 @@ def is_saved(path: str) -> bool:
         if len(sizes) > _MAX_SEGMENTS or sum(sizes) > MAX_SEARCHED_BYTES:
             return False
     return path in _made
+
+
+def tracker() -> tuple[int, bytes] | None:
+    """The process that will remove this one's segments when it ends, and when that began."""
+    module = sys.modules.get("multiprocessing.resource_tracker")
+    pid = module._resource_tracker._pid if module else None
+    return (pid, began) if pid and (began := _beginning_of(pid)) else None
+
+
+def _beginning_of(pid: int) -> bytes | None:
+    try:
+        with unrecorded(), open(f"/proc/{pid}/stat", "rb") as file:
+            state, *fields = file.read().rpartition(b")")[2].split()
+    except (OSError, ValueError):
+        return None
+    return None if state == b"Z" else fields[18]
+
+
+@functools.cache
+def await_tracker(pid: int, began: bytes) -> None:
+    """Until it has ended, a segment that is there may be about to go."""
+    with unrecorded():
+        deadline = time.monotonic() + _TRACKER_WAIT_S
+        while not is_trial and _beginning_of(pid) == began and time.monotonic() < deadline:
+            time.sleep(0.005)
 
 
 def adopt(path: str, size_bytes: int) -> bool:
