@@ -136,6 +136,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F123](bugs/F123-thread-of-a-library-wrote-again.md): what a library's thread had written for an actor's calls was written again. **Still open, in whole or in part.**
 - [F124](bugs/F124-map-on-a-lost-disk.md): an actor died for good if its memory map was on its machine's own disk. **Still open, in whole or in part.**
 - [F125](bugs/F125-reboot-empties-temporary-folder.md): a replay did not make its files again in a temporary folder that a reboot had emptied. **Still open, in whole or in part.**
+- [F174](bugs/F174-replay-copied-through-a-link.md): a replay copied a newer folder over an archived one.
 - [F250](bugs/F250-staging-folder-is-renamed.md): a restored task missed the staging folder that it had renamed.
 - [F251](bugs/F251-replay-wrote-back-a-stale-table.md): a replay wrote back a stale table by Polars.
 - [F252](bugs/F252-subclass-of-a-raw-file-broke-commands.md): a subclass of `io.FileIO` made every later command raise.
@@ -147,7 +148,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it. **Still open, in whole or in part.**
 - [F353](bugs/F353-bound-path-ends-in-nul.md): `bind` refused a Unix path that ended in NUL.
 - [F355](bugs/F355-actor-gives-up-root.md): an actor that had opened its log and given up root could not write to it after a recovery. **Still open, in whole or in part.**
-- [F356](bugs/F356-socket-lost-its-mode.md): a Unix socket that a replay bound again lost its mode.
+- [F356](bugs/F356-socket-lost-its-mode.md): a Unix socket that a replay bound again lost its mode. **Still open, in whole or in part.**
 - [F358](bugs/F358-many-files-made-children-repeat.md): the children of a task with many open files appended twice.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
@@ -174,7 +175,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again. **Still open, in whole or in part.**
 - [G171](bugs/G171-retried-generator-mixes-runs.md): a generator's retry gave some items twice, and others never.
 - [G172](bugs/G172-options-keep-the-callers-dict.md): `options()` kept its caller's dict.
-- [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read.
+- [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read. **Still open, in whole or in part.**
+- [G175](bugs/G175-join-read-on-in-an-imap.md): `Pool.join()` hung or raised, as it read on in an `imap`'s input.
 - [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay. **Still open, in whole or in part.**
 - [G294](bugs/G294-ping-overtakes-borrow.md): `get_if_exists` still returned an actor that then ended.
 - [G331](bugs/G331-executor-hides-noise.md): an actor that had used an `Executor` was not saved after noise.
@@ -221,7 +223,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K310](bugs/K310-second-death-removed-a-segment.md): an actor's second death removed its segment of shared memory.
 - [K311](bugs/K311-librarys-descriptor-stopped-pickles.md): a library's descriptor and a small number in a cleanup stopped an actor's pickles.
 - [K357](bugs/K357-pickle-of-a-thread-crashes-python.md): on Python 3.10, saving a thread's frame can crash the interpreter. **Still open, in whole or in part.**
-- [K370](bugs/K370-restore-overwrote-anothers-segment.md): a restore overwrote somebody else's segment of shared memory.
+- [K370](bugs/K370-restore-overwrote-anothers-segment.md): a restore overwrote somebody else's segment of shared memory. **Still open, in whole or in part.**
 - [K371](bugs/K371-segment-outlives-its-actor.md): a segment of shared memory outlives the actor that made it. **Still open, in whole or in part.**
 - [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor. **Still open, in whole or in part.**
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.

@@ -82,16 +82,6 @@ def test_a_pool_replaces_its_processes_if_asked(on_cluster):
         assert len({pool.apply(os.getpid) for _ in range(5)}) == 5
 
 
-def test_joining_a_pool_waits_for_the_maps_that_nobody_has_read(on_cluster, tmp_path):
-    pool = Pool(1)
-    pool.imap_unordered(lambda index: (tmp_path / str(index)).touch(), range(10))
-    unread = pool.imap(abs, range(0, -10, -1))
-    pool.close()
-    pool.join()
-    assert len(list(tmp_path.iterdir())) == 10
-    assert list(unread) == list(range(10))
-
-
 def test_a_pools_process_is_initialised_again_after_its_node_is_killed(own_cluster):
     own_cluster.up(4, 1)
     upwell.init(own_cluster.address)

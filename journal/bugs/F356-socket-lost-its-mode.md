@@ -11,3 +11,5 @@
 **Test.** `reruns/socket_loses_its_mode.py`.
 
 **Cost.** None with no failure. If something else has removed the old socket, the new one has the default mode.
+
+**Still open.** A socket that was bound twice loses its mode, since the replay's first bind removes the second's file: `extras/socket_bound_twice_loses_its_mode.py`. A tester of the fix found that. No fix has been tried.

@@ -6,8 +6,5 @@
 
 **Cause.** A chunk was submitted only when the reader had taken another.
 
-**Fix.** `join` submits the rest, and waits for it. The results can still be read afterwards.
-
-**Test.** `test_joining_a_pool_waits_for_the_maps_that_nobody_has_read`, in `tests/test_pools.py`.
-
-**Cost.** As with Python's own pool, `join` never returns if such a map is endless. `terminate` ends one.
+**Still open.** `tests/bugs/extras/join_drops_an_unread_imap.py`. To have `join` submit the rest cured that, and was undone: it made [correct programs hang or raise](G175-join-read-on-in-an-imap.md).
+Python's own pool reads the input on a thread, from the start. That has not been tried.

@@ -1,6 +1,6 @@
-# Bug R273: open, now and then.
+# Bug R273: open.
 """A task has taken a lease, which its `finally` gives back. Its node dies as it is cancelled. It is never run again,
-so the lease is kept. All is well only if it has begun again before the cancel comes."""
+so the lease is kept."""
 
 from _tools import *
 
@@ -30,8 +30,9 @@ def main():
     task = work.options(scheduling_strategy=on(node)).remote(leases)
     assert until(lambda: get(leases.add.remote(0)))
     time.sleep(0.2)
-    kill(node)
-    ray.cancel(task)
+    with paused(node):  # So that it cannot begin again before the cancel.
+        ray.cancel(task)
+        kill(node)
     return differs((answer(task), answer(leases.add.remote(0))), ("RayTaskError(TaskCancelledError)", 0))
 
 

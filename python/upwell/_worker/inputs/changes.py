@@ -292,6 +292,10 @@ class _Change:
 
 def _copy_to_scratch(source: str, target: str) -> None:
     """In place of a move. Native code may have made the source again, and may read it next. But it may be newer."""
+    folder = os.path.abspath(target)
+    while folder != (folder := os.path.dirname(folder)):
+        if disks.is_remade(folder) and os.path.islink(folder):  # What lies behind it is no scratch.
+            return
     if os.path.isdir(source) and not os.path.islink(source):
         shutil.copytree(source, target, symlinks=True, dirs_exist_ok=True)
     elif disks.exists(source):

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import collections
 import itertools
 import logging
 import math
@@ -65,38 +64,6 @@ class PoolActor:
         return outcomes
 
 
-class _LazyMap:
-    """The chunks of an `imap`. Each is submitted when its reader is ready for it, or else when the pool is joined."""
-
-    def __init__(self, submissions: Iterator[Chunk]) -> None:
-        self.is_submitted = False
-        self._submissions = submissions
-        self._ahead: collections.deque[Chunk] = collections.deque()
-        self._lock = threading.Lock()
-
-    def __iter__(self) -> _LazyMap:
-        return self
-
-    def __next__(self) -> Chunk:
-        with self._lock:
-            if not self._ahead and not self._submit():
-                raise StopIteration
-            return self._ahead.popleft()
-
-    def submit_rest(self) -> None:
-        while not self.is_submitted:
-            with self._lock:
-                self._submit()
-
-    def _submit(self) -> bool:
-        chunk = next(self._submissions, None)
-        if chunk is None:
-            self.is_submitted = True
-        else:
-            self._ahead.append(chunk)
-        return chunk is not None
-
-
 class Pool:
     """Has the methods of `multiprocessing.Pool`. Its processes are actors, which take chunks of calls in turn.
 
@@ -136,7 +103,7 @@ class Pool:
         self._retired: dict[ObjectRef[Any], Any] = {}
         """Actors that get no more work, each by a call that returns once it has run what it had."""
         self._with_callbacks: weakref.WeakSet[AsyncResult] = weakref.WeakSet()
-        self._lazy_maps: list[_LazyMap] = []
+        self._lazy_maps: weakref.WeakSet[Iterator[Chunk]] = weakref.WeakSet()
         with batch():
             self._actor_pool = [(self._class.remote(self._setup), 0) for _ in range(size)]
         get([actor.__ray_ready__.remote() for actor, _ in self._actor_pool])
@@ -192,12 +159,12 @@ class Pool:
         return self._result(chunks, callback, error_callback)
 
     def imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None = 1) -> OrderedIMapIterator:
-        return OrderedIMapIterator(self._lazy_map(func, iterable, chunksize), len(self._actor_pool))
+        return OrderedIMapIterator(self._submissions(func, zip(iterable), chunksize), len(self._actor_pool))
 
     def imap_unordered(
         self, func: Function, iterable: Iterable[Any], chunksize: int | None = 1
     ) -> UnorderedIMapIterator:
-        return UnorderedIMapIterator(self._lazy_map(func, iterable, chunksize), len(self._actor_pool))
+        return UnorderedIMapIterator(self._submissions(func, zip(iterable), chunksize), len(self._actor_pool))
 
     def close(self) -> None:
         """Takes no more work. What has been asked for goes on."""
@@ -210,23 +177,19 @@ class Pool:
     def terminate(self) -> None:
         """Takes no more work, and ends the processes at once."""
         with self._lock:
-            self._closed, self._lazy_maps = True, []
+            self._closed = True
             for actor in {*self._retired.values(), *(actor for actor, _ in self._actor_pool)}:
                 kill(actor)
 
     def join(self) -> None:
-        """Waits for the work that has been asked for, and for its callbacks. Then ends the processes."""
+        """Waits for the work that has been submitted, and for its callbacks. Then ends the processes."""
         if not self._closed:
             raise ValueError("Pool is still running")
-        for lazy_map in self._lazy_maps:
-            lazy_map.submit_rest()
-        with self._lock:
-            for actor, _ in self._actor_pool:  # A map may have given it more since the pool was closed.
-                self._retire(actor)
         wait(list(self._retired), num_returns=len(self._retired))
         for result in list(self._with_callbacks):
             result.wait()
-        self.terminate()
+        if not self._lazy_maps:  # An `imap` that is still being read has more to submit.
+            self.terminate()
 
     def __enter__(self) -> Pool:
         self._check_running()
@@ -253,13 +216,9 @@ class Pool:
         if chunksize is not None and chunksize < 1:
             raise ValueError(f"Chunksize must be 1+, not {chunksize}")
         chunks = iter(lambda: list(itertools.islice(calls, chunksize or 1)), [])
-        return (self._submit(func, chunk, {}) for chunk in chunks)
-
-    def _lazy_map(self, func: Function, iterable: Iterable[Any], chunksize: int | None) -> _LazyMap:
-        lazy_map = _LazyMap(self._submissions(func, zip(iterable), chunksize))
-        with self._lock:
-            self._lazy_maps = [*(each for each in self._lazy_maps if not each.is_submitted), lazy_map]
-        return lazy_map
+        submissions = (self._submit(func, chunk, {}) for chunk in chunks)
+        self._lazy_maps.add(submissions)
+        return submissions
 
     def _submit(self, func: Function, calls: list[Any], kwargs: dict[str, Any]) -> Chunk:
         with self._lock:
