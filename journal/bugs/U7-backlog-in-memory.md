@@ -28,7 +28,8 @@ The test is `durability/backlog_fits_and_waits_for_its_producer.py`.
 **Not taken.** A refusal bounds nothing: a task is not told of one, and its history has each. Nor can a producer be let through because nothing in its backlog can go on. That is just as true
 of the jobs that first showed this bug, and no node can tell whether the task that they wait for will end by itself, or reads a file that the producer has yet to write.
 
-The first test asked that 67,000 more jobs be accepted in 5 MB, which only jobs on disk could do. It is kept as it was, and still fails (`durability/long_backlog_takes_memory.py`).
+The first test asked that 67,000 more jobs be accepted in 5 MB, which only jobs on disk could do. It is kept as it was, and failed in seven runs of eight (`durability/long_backlog_takes_memory.py`).
+In the eighth the node grew by 3 MB, probably since its allocator had room to spare.
 The test of the bound asks that the node grow by no more than that once it has stopped its producers, that it fit its memory, and that every result come.
 
 **Still open.** A backlog that waits for its producer, and that takes more than about two fifths of the memory, waits for ever, and says so (`durability/backlog_waits_for_its_producer.py`).
