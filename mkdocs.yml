@@ -17,6 +17,7 @@ nav:
       - docs/from-ray.md
       - docs/recovery.md
       - Guarantees: docs/guarantees.md
+      - docs/known-issues.md
   - Writing programs:
       - docs/ray-libraries.md
       - Libraries and tools: docs/libraries.md

@@ -78,7 +78,7 @@ def test_the_messages_that_troubleshooting_lists_are_in_the_source():
 def test_every_open_bug_is_a_known_issue_and_every_bug_is_in_the_journal():
     programs = ROOT.glob("tests/bugs/*/[!_]*.py")
     headings = [re.match(r"# Bug (\w+): (\w+)", program.read_text()).groups() for program in programs]
-    issues = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    issues = (ROOT / "docs/known-issues.md").read_text()
     shown = {bug for cell in re.findall(r"^\| (\w\d.*?) \|", issues, re.MULTILINE) for bug in cell.split(", ")}
     assert {bug for bug in shown if not bug.endswith("*")} == {bug for bug, state in headings if state == "open"}
     index = (ROOT / "journal/README.md").read_text()
