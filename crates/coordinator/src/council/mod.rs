@@ -113,6 +113,10 @@ impl Seat {
 
     pub fn handle_message(&mut self, now: Time, from: Peer, message: RaftMessage) {
         let Some(sender) = raft_id(&self.council, from) else { return };
+        // An entry that this seat could not apply is never acknowledged, so nothing after it is applied here either.
+        if message.entries.iter().any(|(_, data)| !data.is_empty() && codec::decode::<Delta>(data).is_err()) {
+            return;
+        }
         // A seat that stands for election cannot hear the leader, so it is no part of the leader's majority.
         if message.kind != RaftKind::PreVote {
             self.last_heard[sender as usize - 1] = now;
@@ -259,5 +263,36 @@ fn commit(entries: &[Entry], ledger: &mut Ledger, outbox: &mut Outbox) {
 
 /// Skips the empty entry with which each term begins.
 fn deltas(entries: &[Entry]) -> impl Iterator<Item = (u64, Arc<Delta>)> {
-    entries.iter().filter_map(|entry| Some((entry.term, codec::decode(&entry.data).ok()?)))
+    let entries = entries.iter().filter(|entry| !entry.data.is_empty());
+    entries.map(|entry| (entry.term, codec::decode(&entry.data).expect("it was decoded when it arrived")))
+}
+
+#[cfg(test)]
+mod tests {
+    use upwell_protocol::{Charter, Durability, Incarnation, NodeId};
+
+    use super::*;
+    use crate::genesis::genesis;
+
+    #[test]
+    fn an_entry_that_cannot_be_decoded_is_neither_acknowledged_nor_skipped() {
+        let [leader, me] = [1, 2].map(|it| Peer {
+            node: NodeId(it),
+            incarnation: Incarnation(1),
+            address: ([127, 0, 0, 1], it as u16).into(),
+        });
+        let charter = Charter { durability: Durability::Disk, copies: 3, retention_s: 60, boot: None };
+        let mut state = genesis(leader, charter, &mut Random::new(0));
+        Arc::make_mut(&mut state).council.seats.push(me);
+        let log_after = |data: &'static [u8]| {
+            let mut seat = Seat::take(Time::default(), me, &state, Timeouts::default(), 0).unwrap();
+            let entries = vec![Entry { term: 1, data: data.into(), ..Entry::default() }].into();
+            let msg_type = raft::eraftpb::MessageType::MsgAppend;
+            let append = Message { msg_type, term: 1, commit: 1, entries, ..Message::default() };
+            seat.handle_message(Time::default(), leader, wire::outgoing(append));
+            seat.log_length()
+        };
+        assert_eq!(log_after(b""), 1);
+        assert_eq!(log_after(b"\xff"), 0);
+    }
 }
