@@ -84,9 +84,9 @@ fuzz:
 	FUZZ_CORPUS=$(CURDIR)/build/fuzz/corpus cargo test --locked -p upwell-fuzz
 	fuzz/run $(FUZZ_RUNS) $(FUZZ_TARGETS)
 
-# After any change to what is sent or stored. The first run raises FORMAT_VERSION if need be, and the second pins it.
+# After any change to what is sent or stored. It only adds lines to formats.golden: see docs/formats.md.
 formats:
-	for run in 1 2; do UPDATE_FORMATS=1 cargo test --quiet -p upwell-fuzz --test formats || exit; done
+	UPDATE_FORMATS=1 cargo test --quiet -p upwell-fuzz --test formats
 
 # Known holes in the crates that we use. It fetches RustSec's database, so its verdict can change with no change here.
 advisories:

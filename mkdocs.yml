@@ -18,6 +18,7 @@ nav:
       - docs/recovery.md
       - Guarantees: docs/guarantees.md
       - docs/known-issues.md
+      - CHANGELOG.md
   - Writing programs:
       - docs/ray-libraries.md
       - Libraries and tools: docs/libraries.md
@@ -50,6 +51,7 @@ nav:
       - Promises: docs/promises.md
       - Audit: docs/audit.md
       - docs/fuzzing.md
+      - Stored formats: docs/formats.md
       - ARCHITECTURE.md
       - docs/glossary.md
       - journal/README.md

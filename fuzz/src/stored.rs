@@ -47,7 +47,7 @@ pub(crate) fn check_letter(bytes: &[u8]) -> bool {
 /// Starts a coordinator on the input as its file, and again on the input as the body under a right checksum.
 pub(crate) fn check_voter(input: &[u8]) -> bool {
     let body = Bytes::copy_from_slice(input);
-    let checksum = xxh3_64_with_seed(input, codec::FORMAT_VERSION.into());
+    let checksum = xxh3_64_with_seed(input, codec::CHECKSUM_SEED);
     remembers_contacts(body.clone()) | remembers_contacts(codec::encode(&(checksum, body)).into())
 }
 

@@ -1,10 +1,11 @@
-//! Pins the encoding of all that nodes send and store. It has no tags, so any change to it needs a new version.
+//! Pins the encoding of all that nodes send and store. It has no tags, so it can only grow: see `docs/formats.md`.
 //!
 //! Each line of the golden file is the least value of some type that makes one choice which no line before it has made:
-//! a variant, or something in an option or a collection. Between them they have every field of every variant.
+//! a variant, or something in an option or a collection. Between them they have every field of every variant. A line
+//! has a label, the choices that make its value, and its bytes. It is checked for good, whatever is added later.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::{env, fmt::Write, fs};
+use std::collections::BTreeSet;
+use std::{env, fmt, fs};
 
 use serde::{Serialize, de::DeserializeOwned};
 use upwell_client::Outgoing;
@@ -13,10 +14,53 @@ use upwell_protocol::codec::{self, FORMAT_VERSION};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{Layout, Message, Piece};
 use upwell_store::tables::{Envelope, Record, Tables};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/protocol/formats.golden");
-const CODEC: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/protocol/src/codec.rs");
+
+/// Each version that has been released, and a hash of its lines' bytes.
+const RELEASED: [(u32, u64); 1] = [(35, 650943040602241207)];
+
+/// Every type that is encoded by itself is here, since bytes inside another are opaque to it.
+const ROOTS: [Root; 13] = [
+    Root::of::<Hello>("hello"),
+    Root::of::<ClientFrame>("request"),
+    Root::of::<NodeFrame>("reply"),
+    Root::of::<Layout>("layout"),
+    Root::of::<Message>("message"),
+    Root::of::<Piece>("blob"),
+    Root::of::<Record>("record"),
+    Root::of::<Envelope>("letter"),
+    Root { may_append: true, ..Root::of::<Tables>("snapshot") },
+    Root::of::<upwell_store::copies::LogPiece>("log"),
+    Root { may_append: true, ..Root::of::<upwell_coordinator::DiskRecord>("voter") },
+    Root::of::<upwell_client::InputFormats>("inputs"),
+    Root {
+        name: "payload",
+        make: |_| Some(Outgoing { buffers: vec![b"one", b"two"], ..Outgoing::plain(b"pickle") }.to_bytes().to_vec()),
+        encode_again: |bytes| Some(bytes.to_vec()),
+        may_append: false,
+    },
+];
+
+struct Root {
+    name: &'static str,
+    make: fn(&mut Script) -> Option<Vec<u8>>,
+    encode_again: fn(&[u8]) -> Option<Vec<u8>>,
+    /// Nothing ever follows its encoding, so it may end in [`codec::appended`] fields.
+    may_append: bool,
+}
+
+impl Root {
+    const fn of<T: Serialize + DeserializeOwned>(name: &'static str) -> Self {
+        Root {
+            name,
+            make: |script| Some(codec::encode(&generate::<T>(script).ok()?)),
+            encode_again: |bytes| Some(codec::encode(&codec::decode::<T>(bytes).ok()?)),
+            may_append: false,
+        }
+    }
+}
 
 /// Makes the choices that it is given, and then always the first.
 struct Script {
@@ -28,7 +72,7 @@ struct Script {
 impl Script {
     fn choose(&mut self, site: Site, alternatives: &'static [&'static str]) -> usize {
         self.met.push((site, alternatives));
-        self.given.get(self.met.len() - 1).copied().unwrap_or(0)
+        self.given.get(self.met.len() - 1).copied().unwrap_or(0).min(alternatives.len() - 1)
     }
 }
 
@@ -55,81 +99,139 @@ impl Choices for Script {
     }
 }
 
-#[derive(Default)]
-struct Samples {
-    seen: BTreeSet<(Site, usize)>,
-    text: String,
+struct Line {
+    label: String,
+    choices: Vec<usize>,
+    bytes: Vec<u8>,
 }
 
-impl Samples {
-    fn add(&mut self, label: &str, bytes: &[u8]) {
-        let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
-        writeln!(self.text, "{label} {hex}").unwrap();
+impl Line {
+    fn new(label: String, choices: Vec<usize>) -> Self {
+        let mut line = Line { label, choices, bytes: Vec::new() };
+        line.bytes = line.make().1.unwrap_or_else(|| panic!("{} cannot be made", line.label));
+        line
     }
 
-    fn explore<T: Serialize + DeserializeOwned>(&mut self, root: &str) {
-        let mut queue = VecDeque::from([(root.to_owned(), Vec::new())]);
-        while let Some((label, given)) = queue.pop_front() {
-            let mut script = Script { given, met: Vec::new() };
-            let bytes = codec::encode(&generate::<T>(&mut script).unwrap_or_else(|error| panic!("{label}: {error}")));
-            assert!(codec::decode::<T>(&bytes).is_ok_and(|again| codec::encode(&again) == bytes), "{label}");
-            self.add(&label, &bytes);
-            let Script { mut given, met } = script;
+    fn parse(text: &str) -> Option<Self> {
+        let [label, made, hex] = *text.split(' ').collect::<Vec<_>>() else { return None };
+        let mut choices = Vec::new();
+        for (place, index) in made.split(',').filter_map(|choice| choice.split_once('=')) {
+            choices.resize(place.parse().ok()?, 0);
+            choices.push(index.parse().ok()?);
+        }
+        let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok());
+        Some(Line { label: label.to_owned(), choices, bytes: bytes.collect::<Option<_>>()? })
+    }
+
+    fn root(&self) -> &'static Root {
+        ROOTS.iter().find(|root| self.label.split('/').next() == Some(root.name)).expect("a root is never removed")
+    }
+
+    fn make(&self) -> (Script, Option<Vec<u8>>) {
+        let mut script = Script { given: self.choices.clone(), met: Vec::new() };
+        let bytes = (self.root().make)(&mut script);
+        (script, bytes)
+    }
+
+    /// The choice that the line is there for, with the name of its variant if it has one.
+    fn own_choice(&self) -> Option<((Site, usize), &'static str)> {
+        let (index, (site, names)) = (*self.choices.last()?, *self.make().0.met.get(self.choices.len() - 1)?);
+        Some(((site, index), names.get(index)?))
+    }
+
+    /// Whether the same value still has these bytes, and they are still read.
+    fn holds(&self) -> bool {
+        let root = self.root();
+        let is_same = |now: Vec<u8>| now == self.bytes || (root.may_append && now.starts_with(&self.bytes));
+        // Where an option has become an enum, the label names the field.
+        let is_of_variant = self.label.rsplit('.').next().is_some_and(|last| last.starts_with(char::is_uppercase));
+        let is_named =
+            |(_, name): (_, &str)| !is_of_variant || name.is_empty() || self.label.ends_with(&format!(".{name}"));
+        self.make().1.is_some_and(is_same)
+            && (root.encode_again)(&self.bytes).is_some_and(is_same)
+            && self.own_choice().is_none_or(is_named)
+    }
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let made = self.choices.iter().enumerate().filter(|&(place, &it)| it != 0 || place + 1 == self.choices.len());
+        let made: Vec<_> = made.map(|(place, index)| format!("{place}={index}")).collect();
+        write!(out, "{} {} ", self.label, if made.is_empty() { "-".to_owned() } else { made.join(",") })?;
+        self.bytes.iter().try_for_each(|byte| write!(out, "{byte:02x}"))?;
+        writeln!(out)
+    }
+}
+
+/// A line for each choice that has none yet.
+fn missing(mut lines: Vec<Line>) -> Vec<Line> {
+    let mut seen = BTreeSet::from_iter(lines.iter().filter_map(|line| Some(line.own_choice()?.0)));
+    let pinned = lines.len();
+    for root in &ROOTS {
+        if !lines.iter().any(|line| line.label == root.name) {
+            lines.push(Line::new(root.name.to_owned(), Vec::new()));
+        }
+        let mut next = 0;
+        while let Some(line) = lines.get(next) {
+            next += 1;
+            if line.root().name != root.name {
+                continue;
+            }
+            let Script { mut given, met } = line.make().0;
             given.resize(met.len(), 0);
             for (place, (site, alternatives)) in met.into_iter().enumerate() {
-                for (index, name) in
-                    alternatives.iter().enumerate().filter(|(index, _)| self.seen.insert((site, *index)))
-                {
+                for (index, name) in alternatives.iter().enumerate() {
                     // Every variant has a line to itself, even the first, so that its name is pinned to its number.
-                    if index != given[place] || !name.is_empty() {
+                    if seen.insert((site, index)) && (index != given[place] || !name.is_empty()) {
                         let path = [site.container.1, site.variant, site.field, name].into_iter();
                         let path: Vec<_> = path.filter(|part| !part.is_empty()).collect();
-                        queue.push_back((format!("{root}/{}", path.join(".")), [&given[..place], &[index]].concat()));
+                        let label = format!("{}/{}", root.name, path.join("."));
+                        lines.push(Line::new(label, [&given[..place], &[index]].concat()));
                     }
                 }
             }
         }
     }
+    lines.split_off(pinned)
 }
 
-/// Every type that is encoded by itself is here, since bytes inside another are opaque to it.
-fn samples() -> String {
-    let mut samples = Samples::default();
-    samples.explore::<Hello>("hello");
-    samples.explore::<ClientFrame>("request");
-    samples.explore::<NodeFrame>("reply");
-    samples.explore::<Layout>("layout");
-    samples.explore::<Message>("message");
-    samples.explore::<Piece>("blob");
-    samples.explore::<Record>("record");
-    samples.explore::<Envelope>("letter");
-    samples.explore::<Tables>("snapshot");
-    samples.explore::<upwell_store::copies::LogPiece>("log");
-    samples.explore::<upwell_coordinator::DiskRecord>("voter");
-    samples.explore::<upwell_client::InputFormats>("inputs");
-    samples.add("payload", &Outgoing { buffers: vec![b"one", b"two"], ..Outgoing::plain(b"pickle") }.to_bytes());
-    samples.text
+/// The lines that each version added.
+fn versions(golden: &str) -> Vec<(u32, Vec<Line>)> {
+    let sections =
+        golden.strip_prefix("version ").unwrap().split("\nversion ").filter_map(|section| section.split_once('\n'));
+    let parse = |line| Line::parse(line).unwrap_or_else(|| panic!("formats.golden has a bad line: {line}"));
+    sections.map(|(version, lines)| (version.parse().unwrap(), lines.lines().map(parse).collect())).collect()
 }
 
-/// `make formats` runs this twice with `UPDATE_FORMATS` set: to raise the version, and to write the file.
+fn assert_that_all_hold(lines: &[Line]) {
+    let changed = Vec::from_iter(lines.iter().filter(|line| !line.holds()).map(|line| &line.label));
+    assert!(changed.is_empty(), "a format may only grow: see docs/formats.md. These have changed: {changed:?}");
+}
+
+/// `make formats` runs this with `UPDATE_FORMATS` set, to add the lines that are missing.
 #[test]
-fn the_formats_are_those_of_their_version() {
-    let (header, samples) = (format!("version {FORMAT_VERSION}\n"), samples());
-    let golden = fs::read_to_string(GOLDEN).unwrap_or_default();
-    match (golden.strip_prefix(&header), env::var_os("UPDATE_FORMATS")) {
-        (Some(pinned), _) if pinned == samples => {}
-        (Some(pinned), None) => {
-            let lines = |text: &str| BTreeSet::from_iter(text.lines().map(str::to_owned));
-            let (before, now) = (lines(pinned), lines(&samples));
-            let changed = BTreeSet::from_iter(before.symmetric_difference(&now).filter_map(|it| it.split(' ').next()));
-            panic!("a format has changed, so FORMAT_VERSION must rise: run `make formats`. These differ: {changed:?}");
-        }
-        (None, None) => panic!("formats.golden is not of version {FORMAT_VERSION}: run `make formats`"),
-        (Some(_), Some(_)) => {
-            let line = |version| format!("FORMAT_VERSION: u32 = {version};");
-            let source = fs::read_to_string(CODEC).unwrap();
-            fs::write(CODEC, source.replace(&line(FORMAT_VERSION), &line(FORMAT_VERSION + 1))).unwrap();
-        }
-        (None, Some(_)) => fs::write(GOLDEN, header + &samples).unwrap(),
+fn formats_only_grow_and_all_of_them_are_pinned() {
+    let mut golden = fs::read_to_string(GOLDEN).unwrap();
+    let versions = versions(&golden);
+    for (released, hash) in RELEASED {
+        let lines = versions.iter().filter(|(version, _)| *version == released).flat_map(|(_, lines)| lines);
+        let bytes = codec::encode(&Vec::from_iter(lines.map(|line| &line.bytes)));
+        assert_eq!(xxh3_64(&bytes), hash, "version {released} is released, so its lines must stay as they are");
     }
+    let newest = versions.last().map(|(version, _)| *version);
+    let lines = Vec::from_iter(versions.into_iter().flat_map(|(_, lines)| lines));
+    assert_that_all_hold(&lines);
+    let missing = missing(lines);
+    if missing.is_empty() {
+        return;
+    }
+    assert_that_all_hold(&missing);
+    assert!(RELEASED.iter().all(|(it, _)| *it < FORMAT_VERSION), "{FORMAT_VERSION} is released: raise FORMAT_VERSION");
+    let labels = Vec::from_iter(missing.iter().map(|line| &line.label));
+    assert!(env::var_os("UPDATE_FORMATS").is_some(), "run `make formats` to pin these: {labels:?}");
+    if newest != Some(FORMAT_VERSION) {
+        golden += &format!("version {FORMAT_VERSION}\n");
+    }
+    golden.extend(missing.iter().map(Line::to_string));
+    fs::write(GOLDEN, golden).unwrap();
 }

@@ -48,5 +48,5 @@ impl Record {
 }
 
 fn checksum(body: &[u8]) -> u64 {
-    xxh3_64_with_seed(body, codec::FORMAT_VERSION.into())
+    xxh3_64_with_seed(body, codec::CHECKSUM_SEED)
 }

@@ -14,12 +14,12 @@ use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType,
 };
-use upwell_protocol::codec::FORMAT_VERSION;
+use upwell_protocol::codec::FIRST_FORMAT_VERSION;
 
 use crate::{Error, hex, random, tls::name_timeout};
 
-/// The first byte that a node sends.
-const GREETING: u8 = FORMAT_VERSION as u8;
+/// The first byte that a node sends. It never changes, since the engine in an old image is served for good.
+const GREETING: u8 = FIRST_FORMAT_VERSION as u8;
 
 /// A name that no other socket has, on this machine or any other.
 pub fn fresh_name() -> String {

@@ -93,7 +93,7 @@ impl Watermarks {
 }
 
 fn checksum(body: &[u8]) -> u64 {
-    xxh3_64_with_seed(body, codec::FORMAT_VERSION.into())
+    xxh3_64_with_seed(body, codec::CHECKSUM_SEED)
 }
 
 #[cfg(test)]

@@ -1,11 +1,19 @@
 //! The one encoding used on the wire and on disk.
+//!
+//! It has no tags, so a format can only grow, in the ways that `docs/formats.md` lists.
+
+use std::ops::RangeInclusive;
 
 use postcard::ser_flavors::Flavor;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// The encoding has no field tags, so handshakes and disk headers carry this number instead. `make formats` raises it
-/// when an encoding has changed. Raise it by hand first if the same bytes are to mean something else.
-pub const FORMAT_VERSION: u32 = 35;
+/// What this release writes. It rises once between two releases, however much is added meanwhile.
+pub const FORMAT_VERSION: u32 = 36;
+/// That of the first release. All that has been written since is read for good.
+pub const FIRST_FORMAT_VERSION: u32 = 35;
+pub const READABLE_VERSIONS: RangeInclusive<u32> = FIRST_FORMAT_VERSION..=FORMAT_VERSION;
+/// Of stored checksums. With any other, all that is stored would look damaged.
+pub const CHECKSUM_SEED: u64 = 35;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed data: {0}")]
@@ -86,4 +94,56 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
 /// Decodes one value from the front of `bytes`, and returns it with what follows.
 pub fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
     Ok(postcard::take_from_bytes(bytes)?)
+}
+
+/// `#[serde(with = "codec::appended")]` marks a field that older versions did not write, and gives it its default then.
+/// It is only for the last fields of a value that nothing follows, such as a shard's snapshot.
+pub mod appended {
+    use std::{fmt, marker::PhantomData};
+
+    use serde::de::{Error, SeqAccess, Visitor};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// A byte goes first. Only the end of the input can fail to be one, so a flaw in the field is never taken for that.
+    pub fn serialize<T: Serialize, S: Serializer>(field: &T, encoder: S) -> Result<S::Ok, S::Error> {
+        (0u8, field).serialize(encoder)
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(decoder: D) -> Result<T, D::Error> {
+        decoder.deserialize_tuple(2, Field(PhantomData))
+    }
+
+    struct Field<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de> + Default> Visitor<'de> for Field<T> {
+        type Value = T;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("a field, or the end")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<T, A::Error> {
+            match parts.next_element::<u8>() {
+                Ok(_) => parts.next_element()?.ok_or_else(|| A::Error::invalid_length(1, &self)),
+                Err(_end) => Ok(T::default()),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Grown(u32, #[serde(with = "appended")] String, #[serde(with = "appended")] Vec<u8>);
+
+    #[test]
+    fn an_appended_field_may_be_missing_but_not_cut_short() {
+        let grown = Grown(7, "new".to_owned(), vec![1, 2]);
+        let bytes = encode(&grown);
+        assert_eq!(decode::<Grown>(&bytes).unwrap(), grown);
+        assert_eq!(decode::<Grown>(&encode(&7u32)).unwrap(), Grown(7, String::new(), Vec::new()));
+        assert!(decode::<Grown>(&bytes[..bytes.len() - 1]).is_err());
+    }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
 use upwell_link::{Address, Key, NODE_ADDRESS_VARIABLE, NODE_KEY_FILE_VARIABLE};
-use upwell_protocol::codec::FORMAT_VERSION;
+use upwell_protocol::codec::{FIRST_FORMAT_VERSION, FORMAT_VERSION};
 use upwell_protocol::{Charter, NodeId, Peer, Resources, Timeouts};
 
 pub struct Options {
@@ -76,8 +76,8 @@ pub enum Error {
     #[error("{dir} belongs to node {found}, not to node {wanted}; give each node a folder of its own")]
     WrongFolder { dir: PathBuf, found: NodeId, wanted: NodeId },
     #[error(
-        "{dir} was written by another version of Upwell, in format {found}, and this one has format {FORMAT_VERSION}; \
-         nothing in it has been changed, so run that version on it, or start a new cluster in an empty folder"
+        "{dir} was written by another version of Upwell, in format {found}, and this one reads formats \
+         {FIRST_FORMAT_VERSION} to {FORMAT_VERSION}; nothing in it has been changed, so install that version or a later one"
     )]
     OtherFormat { dir: PathBuf, found: u32 },
     #[error("cannot listen on {address}: {source}")]

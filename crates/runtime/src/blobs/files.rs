@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use tracing::warn;
 use upwell_protocol::Need;
-use upwell_protocol::codec::FORMAT_VERSION;
+use upwell_protocol::codec::CHECKSUM_SEED;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::space::Space;
@@ -122,7 +122,7 @@ pub fn header(path: &Path, bytes: &[u8]) -> Vec<u8> {
 /// After a power loss, a file that was used again may have its old name and its new bytes. So a checksum holds under
 /// one name only.
 fn seed_of(path: &Path) -> u64 {
-    xxh3_64_with_seed(path.file_name().unwrap_or_default().as_encoded_bytes(), FORMAT_VERSION.into())
+    xxh3_64_with_seed(path.file_name().unwrap_or_default().as_encoded_bytes(), CHECKSUM_SEED)
 }
 
 pub struct SpillFiles {

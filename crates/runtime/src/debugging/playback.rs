@@ -11,7 +11,7 @@ use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use upwell_link::frame::{self, FrameReader};
 use upwell_link::unix;
 use upwell_node::{Cue, Player, Recording};
-use upwell_protocol::codec::{self, FORMAT_VERSION};
+use upwell_protocol::codec::{self, FIRST_FORMAT_VERSION, FORMAT_VERSION};
 use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Map, NodeId, TaskId, Value};
@@ -37,7 +37,7 @@ pub struct Playback {
 
 impl Playback {
     pub fn open(file: Bytes) -> Result<Self, PlaybackError> {
-        let Ok((FORMAT_VERSION, rest)) = codec::decode_first::<u32>(&file) else {
+        let Ok((FIRST_FORMAT_VERSION..=FORMAT_VERSION, rest)) = codec::decode_first::<u32>(&file) else {
             return Err(PlaybackError::Unreadable);
         };
         let (recording, mut rest) = codec::decode_first::<Recording>(rest).map_err(|_| PlaybackError::Unreadable)?;

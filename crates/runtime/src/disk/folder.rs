@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use upwell_link::{Fingerprint, Key, private};
-use upwell_protocol::{Files, NodeId, Volume, codec::FORMAT_VERSION};
+use upwell_protocol::{Files, NodeId, Volume, codec::READABLE_VERSIONS};
 use upwell_store::copies::format_of;
 
 use super::{At, DRAFT_SUFFIX};
@@ -33,7 +33,7 @@ impl Folder {
             Err(TryLockError::WouldBlock) => return Err(Error::FolderInUse(path.to_owned())),
             Err(TryLockError::Error(error)) => return Err(error).at(path),
         }
-        // Before anything else is read. Checksums depend on the format, so all would be taken for damage, and removed.
+        // Before anything else is read. What a later version wrote would be taken for damage, and removed.
         check_format(path)?;
         let folder = Folder { path: path.canonicalize().at(path)?, lock };
         for part in [folder.volume(Volume::Log), folder.volume(Volume::Coordinator), folder.blobs()] {
@@ -184,14 +184,15 @@ fn is_empty(folder: &Path) -> bool {
     fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_none())
 }
 
-/// Refuses a node's folder that another version has written. It changes nothing, so the node may be running.
+/// Refuses a node's folder that a later version has written in. It changes nothing, so the node may be running.
 ///
 /// The log's own frames tell. A file that did would be one more that could be damaged, or lost.
 pub fn check_format(dir: &Path) -> Result<(), Error> {
-    let mut files = fs::read_dir(dir.join(LOG_FOLDER)).into_iter().flatten().flatten();
-    match files.find_map(|file| format_of(file.file_name().to_str()?, &fs::read(file.path()).ok()?)) {
-        Some(found) if found != FORMAT_VERSION => Err(Error::OtherFormat { dir: dir.to_owned(), found }),
-        _ => Ok(()),
+    let files = fs::read_dir(dir.join(LOG_FOLDER)).into_iter().flatten().flatten();
+    let formats = files.filter_map(|file| format_of(file.file_name().to_str()?, &fs::read(file.path()).ok()?));
+    match formats.filter(|format| !READABLE_VERSIONS.contains(format)).max() {
+        Some(found) => Err(Error::OtherFormat { dir: dir.to_owned(), found }),
+        None => Ok(()),
     }
 }
 
@@ -252,6 +253,25 @@ mod tests {
             assert_eq!(fs::read(aside.join(file.strip_prefix(dir.path()).unwrap())).unwrap(), b"old");
         }
         assert_eq!(files.map(|file| fs::read(file).ok()), [Some(b"new".to_vec()), None, None]);
+    }
+
+    /// A segment of one empty frame.
+    fn write_segment(dir: &Path, segment: u32, format: u32) {
+        let fields = [&[0; 4][..], &format.to_le_bytes(), &segment.to_le_bytes(), &[0; 9]].concat();
+        let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&fields, u64::from(segment) << 32);
+        let frame = [b"UPWL", &checksum.to_le_bytes()[..], &fields].concat();
+        fs::write(dir.join(LOG_FOLDER).join(format!("{segment:010}.wal")), frame).unwrap();
+    }
+
+    #[test]
+    fn one_segment_of_a_later_version_among_older_ones_has_the_folder_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        drop(Folder::open(dir.path()).unwrap());
+        (1..20).zip(READABLE_VERSIONS.cycle()).for_each(|(segment, it)| write_segment(dir.path(), segment, it));
+        drop(Folder::open(dir.path()).unwrap());
+        let later = READABLE_VERSIONS.end() + 1;
+        write_segment(dir.path(), 20, later);
+        assert!(matches!(Folder::open(dir.path()), Err(Error::OtherFormat { found, .. }) if found == later));
     }
 
     #[test]

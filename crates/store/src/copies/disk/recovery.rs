@@ -49,7 +49,7 @@ pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<S
     for (at, frame) in frames {
         let torn_off = tears.iter().any(|tear| (Address::start_of(frame.header.life)..at).contains(tear));
         let mut sort = || sort(at, frame.payload, &mut shards, &mut tips);
-        if !torn_off && (frame.version != codec::FORMAT_VERSION || sort().is_none()) {
+        if !torn_off && (!codec::READABLE_VERSIONS.contains(&frame.version) || sort().is_none()) {
             (last_damage, tips) = (last_damage.max(Some(at)), None);
         }
     }
