@@ -3,6 +3,9 @@
 A program begins with `# Bug ID: fixed.` or `# Bug ID: open.`, and journal/bugs has that bug's story. Its docstring says
 what went wrong while the bug was there. It exits with 0 only if it got the right answer, which an open one is expected
 not to. One that gets it now and then all the same says `# Bug ID: open, now and then.`
+
+An open one goes on with `# Symptom: "text"`, a line for each way in which its bug shows. Its failure is expected only
+if it prints one of those texts.
 """
 
 import os
@@ -14,6 +17,16 @@ from pathlib import Path
 import pytest
 
 FOLDER = Path(__file__).parent / "bugs"
+WRONG = 1
+"""The exit status of a program that has run to its end, and has seen its bug."""
+
+
+class SymptomShown(AssertionError):
+    """An open bug's program has failed in the way that it names."""
+
+
+def symptoms_of(source):
+    return re.findall(r'^# Symptom: "(.+)"$', source, re.MULTILINE)
 
 
 def programs():
@@ -24,7 +37,9 @@ def programs():
         bug, state = heading.groups()
         marks = [pytest.mark.alone] if "\n# It runs alone.\n" in source else []
         if state != "fixed":
-            marks.append(pytest.mark.xfail(reason=f"{bug} is a known issue", strict=state == "open"))
+            marks.append(
+                pytest.mark.xfail(reason=f"{bug} is a known issue", raises=SymptomShown, strict=state == "open")
+            )
         yield pytest.param(path, id=f"{bug}-{path.parent.name}/{path.stem}", marks=marks)
 
 
@@ -36,4 +51,13 @@ def test_the_program_gets_the_right_answer(program, tmp_path):
         "HOME": str(tmp_path),
     }
     del environment["UPWELL_HOME"]
-    assert subprocess.run([sys.executable, program], env=environment, stdin=subprocess.DEVNULL).returncode == 0
+    log = tmp_path / "output"
+    with log.open("w") as file:
+        status = subprocess.call(
+            [sys.executable, program], env=environment, stdin=subprocess.DEVNULL, stdout=file, stderr=file
+        )
+    output = log.read_text(errors="replace")
+    print(output)
+    if status == WRONG and (shown := [it for it in symptoms_of(program.read_text()) if it in output]):
+        raise SymptomShown(shown)
+    assert status == 0

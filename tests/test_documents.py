@@ -85,3 +85,9 @@ def test_every_open_bug_is_a_known_issue_and_every_bug_is_in_the_journal():
     stories = [path.name for path in ROOT.glob("journal/bugs/*.md")]
     assert [name for name in stories if f"(bugs/{name})" not in index] == []
     assert {bug for bug, _ in headings} <= {name.split("-")[0] for name in stories}
+
+
+def test_every_open_bug_names_its_symptom():
+    sources = {program.name: program.read_text() for program in ROOT.glob("tests/bugs/*/[!_]*.py")}
+    open_ones = [name for name, source in sources.items() if re.match(r"# Bug \w+: open", source)]
+    assert [name for name in open_ones if '\n# Symptom: "' not in sources[name]] == []

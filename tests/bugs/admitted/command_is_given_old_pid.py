@@ -1,4 +1,5 @@
 # Bug L7: open.
+# Symptom: "got False, expected"
 """An actor has kept its PID. Restored from an image, it has a command signal that bare number, and the process is gone.
 It should reach itself."""
 

@@ -1,4 +1,5 @@
 # Bug C5: open.
+# Symptom: "got a process each, expected"
 """Tasks that must not be run twice wait for each other in a chain. Each keeps its process, however few its node is to
 have, so a chain of some thousands would exhaust the machine."""
 

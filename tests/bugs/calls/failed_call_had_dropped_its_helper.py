@@ -1,4 +1,5 @@
 # Bug C145: open.
+# Symptom: "is dead: its last handle was dropped"
 """A call replaces its actor's helper, and is then given up. The actor goes on as if it had not been called, but the
 helper that it has got back is dead. That should have its state. The control keeps the old handle until it ends."""
 

@@ -1,4 +1,5 @@
 # Bug K13: open.
+# Symptom: "got ActorDiedError, expected"
 """An async actor runs a server, whose requests are not recorded. Its replay waits for them in vain, and the actor is
 dead for good. It should come back with what it was sent."""
 

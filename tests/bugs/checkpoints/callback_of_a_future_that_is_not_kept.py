@@ -1,4 +1,5 @@
 # Bug K270: open.
+# Symptom: "got ('batch', []), expected"
 """An actor was pickled while a `ref.future()` that it had not kept was pending. Its callback is never called."""
 
 from harness import *

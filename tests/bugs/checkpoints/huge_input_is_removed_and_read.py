@@ -1,4 +1,5 @@
 # Bug K1: open.
+# Symptom: "got GetTimeoutError, expected"
 """An old actor is reading a file of over 768 MB, which is then removed, and its node dies. No machine keeps so large a
 file, so its next read waits for ever. It should go on."""
 

@@ -1,4 +1,5 @@
 # Bug K75: open.
+# Symptom: "got ActorDiedError, expected"
 """An actor has images for a large map. A command removes the file, and the actor dies before that has ended. It should
 come back."""
 

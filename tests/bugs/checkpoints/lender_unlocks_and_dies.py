@@ -1,4 +1,5 @@
 # Bug K54: open.
+# Symptom: "got ['ActorDiedError', 'xy'], expected"
 """A call unlocks its file and keeps it open, another process adds a row, and the actor dies before it has had another
 image. The row stays, but the actor is ended. It should come back."""
 

@@ -1,4 +1,5 @@
 # Bug K2: open.
+# Symptom: "got GetTimeoutError, expected"
 """A plain counter has had more calls than its fallback keeps. Its node dies, and the machines that are left have no
 AVX2. None can restore its image, so it waits for one that can. It should come back."""
 

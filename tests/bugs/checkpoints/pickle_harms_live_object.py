@@ -1,4 +1,5 @@
 # Bug K7: open.
+# Symptom: "got {}, expected"
 """An actor that has pickles keeps a library's table, whose `__getstate__` drops its unsaved edits. A checkpoint runs
 that hook on the live object. The edits should stay. The control has images."""
 

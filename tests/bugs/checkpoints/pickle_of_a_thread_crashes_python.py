@@ -1,4 +1,5 @@
 # Bug K357: open, now and then.
+# Symptom: ", expected "
 """On Python 3.10 alone, an actor that has pickles has a thread that waits in a function of this shape. A checkpoint
 crashes its worker. It should keep its process."""
 

@@ -1,4 +1,5 @@
 # Bug K4: open.
+# Symptom: "got False, expected"
 """An actor has asked for pickles. After its node's death the scheme that it had added to `urllib.parse` is gone, and
 nothing is said. It should still be there."""
 

@@ -1,4 +1,5 @@
 # Bug K75: open.
+# Symptom: "got ['ActorDiedError', 'ActorDiedError'], expected"
 """An actor with no pickle has a large map, and a second map of its file or a file object on it. It removes the file,
 and dies later. It should come back, with each way to the file showing what is written by the other."""
 

@@ -1,4 +1,5 @@
 # Bug K3: open.
+# Symptom: "got ActorDiedError, expected"
 """A library's record loads only once it has been filled in. A reply's pickle holds an empty one, and the actor dies for
 good. It should come back with its records."""
 

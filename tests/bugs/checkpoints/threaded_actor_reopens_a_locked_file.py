@@ -1,4 +1,5 @@
 # Bug K12: open.
+# Symptom: "got [None, 'xxxxx"
 """Each call of an actor with threads has a library lock a file, add a row and close it. After a death its calls are
 replayed, and add their rows again. Each should be there once."""
 

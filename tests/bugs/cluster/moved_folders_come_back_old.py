@@ -1,4 +1,5 @@
 # Bug S24: open.
+# Symptom: "got ValueError"
 """Two nodes of three are killed, and go on from copies of their folders on other machines. Later all are down, and the
 first two machines, which never rebooted, start their nodes again. Their watermarks are as old as their folders, so
 they go on without the third, and the account is gone. They should wait, but cannot tell that anything has happened."""

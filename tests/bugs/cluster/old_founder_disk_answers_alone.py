@@ -1,4 +1,5 @@
 # Bug S1: open.
+# Symptom: "got ValueError"
 """After a power cut the founder boots first, from its first disk, and a new machine joins it. Until another comes back
 they answer a new script as an empty cluster. It should wait for the true one, and find its account."""
 

@@ -1,4 +1,5 @@
 # Bug S6: open.
+# Symptom: "got no answer in 10 s, expected"
 """After a power cut four machines of five come back with their own disks. They cannot tell that no two are old,
 so they wait for the fifth, or for `upwell forget`. They should go on by themselves, but cannot do so safely."""
 

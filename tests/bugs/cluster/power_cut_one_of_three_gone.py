@@ -1,4 +1,5 @@
 # Bug S6: open.
+# Symptom: "got no answer in 15 s, expected"
 """After a power cut two machines of three come back with their own disks. They cannot tell that neither disk is old, so
 they wait for the third, or for `upwell forget`. They should go on by themselves, but cannot do so safely."""
 

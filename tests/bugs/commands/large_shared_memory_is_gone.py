@@ -1,4 +1,5 @@
 # Bug K140: open.
+# Symptom: "No such file or directory: '/psm_"
 """An actor has made a large segment of shared memory, which is gone when it is restored. It should go on with that."""
 
 from multiprocessing.shared_memory import SharedMemory

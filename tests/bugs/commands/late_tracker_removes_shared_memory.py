@@ -1,4 +1,5 @@
 # Bug K372: open.
+# Symptom: "got True, expected"
 """An actor's worker is killed, and its resource tracker is slow. That removes the actor's segment of shared memory
 after the restore has taken it over. The segment should stay."""
 

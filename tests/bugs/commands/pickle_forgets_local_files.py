@@ -1,4 +1,5 @@
 # Bug K149: open.
+# Symptom: "got ['RayTaskError(FileNotFoundError)', 1], expected"
 """An actor has made files in its machine's own temporary folder. Its snapshots are refused for that, so it turns to
 pickles, which lack those files too. After its machine's death one read raises, and another silently counts from the
 start. It should have both files. In the control the death comes before any pickle."""

@@ -1,4 +1,5 @@
 # Bug K371: open.
+# Symptom: "got False, expected"
 """An actor makes a segment of shared memory under a name of its choice, and `ray.kill` ends it. The segment stays, so
 the next actor cannot take the name. It should go, as it does when a plain process is killed."""
 

@@ -1,4 +1,5 @@
 # Bug O17: open.
+# Symptom: "got 0, expected"
 """A submitted script's child sends it SIGTERM, and is gone by the time that is handled. It is taken for a kill from
 outside, so the script is recovered, and goes on. It should end with that signal's status."""
 

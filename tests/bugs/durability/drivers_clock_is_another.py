@@ -1,4 +1,5 @@
 # Bug U3: open.
+# Symptom: "got False, expected"
 """A driver is on a machine that booted a day after the cluster's founder, and gives a task a deadline by
 `time.monotonic()`. The task runs on that very machine, and finds the deadline a day past."""
 

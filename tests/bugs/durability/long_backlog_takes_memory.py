@@ -1,4 +1,5 @@
 # Bug U7: open, now and then.
+# Symptom: "the node grew from"
 """Tasks submit small jobs, which all wait for a model that is still loading. At a backlog of 1 GiB they are slowed, but
 each job still takes the node's memory. From there on it should take none."""
 

@@ -1,4 +1,5 @@
 # Bug R272: open.
+# Symptom: "got ([0, 0], "
 """A plain actor's call has given items, or made a call, and is cancelled. Its worker is killed before it ends. The
 actor goes on as if it had never begun."""
 

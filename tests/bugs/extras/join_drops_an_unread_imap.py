@@ -1,4 +1,5 @@
 # Bug G173: open.
+# Symptom: ", expected 10"
 """A pool is given an `imap` that nobody reads, and is closed and joined. Python's own makes every call."""
 
 from _tools import *

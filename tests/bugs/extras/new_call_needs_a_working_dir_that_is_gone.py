@@ -1,4 +1,5 @@
 # Bug R271: open.
+# Symptom: "got RayTaskError(RuntimeEnvSetupError), expected"
 """An actor keeps a function with a `working_dir`, which is then removed. After its replay that cannot be called."""
 
 from _tools import *

@@ -1,4 +1,5 @@
 # Bug G8: open.
+# Symptom: "got no answer in 15 s, expected"
 """A script's actor has the only GPU, and another program's, with `recovery="restart"`, waits for it. The script's
 machine freezes, and the other is given the GPU. The script's next call waits for as long as that one lives. It should
 go on."""

@@ -1,4 +1,5 @@
 # Bug G14: open.
+# Symptom: ", expected "
 """An actor with a GPU keeps a generator, and its worker dies. Its calls are run again, and a GPU adds in another order
 each time, for which an unrecorded clock stands in here. It should have the sum that it acknowledged."""
 

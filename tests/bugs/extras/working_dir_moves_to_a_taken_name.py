@@ -1,4 +1,5 @@
 # Bug G12: open.
+# Symptom: "got RayTaskError(FileNotFoundError), expected"
 """An actor keeps the path of a file of its `working_dir`. Its node dies, and on the only other that will do another
 user has taken that folder's name. It should still find the file."""
 

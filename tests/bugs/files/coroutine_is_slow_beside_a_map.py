@@ -1,4 +1,5 @@
 # Bug F258: open, now and then.
+# Symptom: "times slower"
 """An async actor has a writable map that it does not touch, and a coroutine of its own that takes items from a queue.
 With no fault, that is over a hundred times slower than without the map. Right: under ten times."""
 

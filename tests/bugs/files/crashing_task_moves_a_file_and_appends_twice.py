@@ -1,4 +1,5 @@
 # Bug F3: open.
+# Symptom: "lines: got ['row', 'row'], expected"
 """A task adds a line to a table, leaves a marker, moves a file and ends its own process. To get past the crash its
 retry forgets what it had done to files, and so adds the line again. Right: the table has it once."""
 

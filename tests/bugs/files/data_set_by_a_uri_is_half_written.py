@@ -1,4 +1,5 @@
 # Bug F100: open.
+# Symptom: "as the directory is not empty"
 """A worker dies while `write_dataset` writes to a URI. The next attempt raises, since the folder is not empty."""
 
 from harness import *

@@ -1,4 +1,5 @@
 # Bug F124: open.
+# Symptom: "answers: got [1, 2], expected"
 """An actor has a table in a writable map on its machine's own disk. It is restored where another disk has an older file
 at that path, and goes on with that. Right: it has its own table."""
 

@@ -1,4 +1,5 @@
 # Bug F125: open.
+# Symptom: "size: got 1, expected"
 """An actor appends to a file in the temporary folder, which is emptied with no reboot, as a container's restart may do.
 Its replay leaves out those writes. Right: the file has each once."""
 

@@ -1,4 +1,5 @@
 # Bug F12: open.
+# Symptom: "orders: got [0, 1, 2, 3, 4, 0, 1, 2, 3, 4], expected"
 """A task sends a robot five orders over a bare socket, and loses its node while that is open. Its replay sends them
 again. Right: the robot gets each once."""
 

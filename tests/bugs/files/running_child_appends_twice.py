@@ -1,4 +1,5 @@
 # Bug F11: open.
+# Symptom: "lines: got ['begun', 'begun'], expected"
 """A task starts a child, which adds a line to a table and then works on. The task's node dies, and the child with it.
 The new child adds the line again. Right: the table has it once."""
 

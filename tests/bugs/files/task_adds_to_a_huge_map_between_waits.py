@@ -1,4 +1,5 @@
 # Bug F6: open.
+# Symptom: "count: got 10, expected"
 """A task counts to five in a memory map of 64 MB, with no wait, and loses its node. Its replay adds to what the
 file already holds. Right: it counts five."""
 

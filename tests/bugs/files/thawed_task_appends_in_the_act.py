@@ -1,4 +1,5 @@
 # Bug F121: open.
+# Symptom: "lines: got '122', expected"
 """A task's machine freezes just ahead of the system call of an append. The task is finished elsewhere. The machine
 thaws, and the first attempt appends too. Right: the file has each line once."""
 

@@ -1,4 +1,5 @@
 # Bug F123: open.
+# Symptom: "rows: got b'aababc', expected"
 """An async actor's calls each have a library's thread add a row to a file. Its replay adds them
 again. Right: each is there once."""
 

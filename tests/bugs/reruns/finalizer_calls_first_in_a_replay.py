@@ -1,4 +1,5 @@
 # Bug R116: open.
+# Symptom: "got ActorDiedError"
 """An actor's methods make objects that are in cycles, and whose `__del__` makes a call. The collector first runs in
 its replay, and the actor is dead for good. It should go on."""
 

@@ -1,4 +1,5 @@
 # Bug R278: open, now and then.
+# Symptom: "ms per call"
 """Once, an actor drops an object that is in a cycle, and whose `__del__` kills a helper. From then on each of its calls
 waits for a checkpoint."""
 

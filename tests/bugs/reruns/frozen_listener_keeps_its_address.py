@@ -1,4 +1,5 @@
 # Bug F293: open.
+# Symptom: "the actor Listener is dead: its constructor raised"
 """One actor listens on an abstract Unix address, and one on a fixed port. Their node freezes, and they die in their
 replays on the same machine, since the addresses are in use. They should keep their state."""
 

@@ -1,4 +1,5 @@
 # Bug R281: open.
+# Symptom: "got False, expected"
 """An actor with a thread takes the address out of a default `repr`, by `id`. In its replay the two differ, and so does
 its state."""
 

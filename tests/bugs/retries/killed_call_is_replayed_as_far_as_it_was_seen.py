@@ -1,4 +1,5 @@
 # Bug R114: open.
+# Symptom: "got 3, expected"
 """An async actor's call has no retries, and its worker is killed after another reply has shown what it did. The
 actor goes on without that call, and gives one number twice. It should give the next, and have the call's lock free."""
 

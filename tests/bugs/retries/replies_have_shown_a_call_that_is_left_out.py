@@ -1,4 +1,5 @@
 # Bug R114: open.
+# Symptom: "got 3, expected"
 """A threaded actor's call has no retries. Its worker is killed after another reply has shown what it did. The
 actor goes on without that call, and gives one number twice. It should give the next."""
 

@@ -1,4 +1,5 @@
 # Bug A2: open.
+# Symptom: "got WorkerCrashedError"
 """A task leaves a marker, and has a shell send it SIGKILL. That is taken for a kill from outside, so no retry is shown
 the marker. It should get past its crash."""
 
