@@ -1,4 +1,5 @@
-# Needs only Python and Rust. All else is fetched into .venv.
+# Needs Python, Rust and a C compiler. Packages are fetched into .venv.
+# `make test` also needs Debian or Ubuntu, and root: it installs programs, and makes namespaces.
 
 PYTHON ?= python3
 BIN := .venv/bin
@@ -7,57 +8,66 @@ export VIRTUAL_ENV := $(CURDIR)/.venv
 export PYO3_PYTHON := $(VIRTUAL_ENV)/bin/python
 export PATH := $(VIRTUAL_ENV)/bin:$(PATH):$(HOME)/.cargo/bin
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
+PINS := tests/requirements.txt
 
 # Python is installed in place, so only Rust needs building. Folders are listed so that a deleted file counts.
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: endurance build test lint test-rust test-python chaos ordinary demo bench scale rust-tools system-tools
-.PHONY: test-bugs test-libraries bench-libraries advisories formats fuzz wheel site test-deployment test-wheel
-.NOTPARALLEL:
+.PHONY: build check test test-tools lint test-rust test-together test-alone test-deployment test-wheel chaos ordinary
+.PHONY: demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
 
-test: lint test-rust test-python test-bugs test-libraries test-deployment test-wheel site ordinary chaos
+SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
+PYTEST = $(BIN)/python -m pytest -ra
+CORES := $(shell nproc)
+
+# Each line has the machine to itself: first what computes, then what mostly waits, then what is timed.
+test:
+	$(SIDE_BY_SIDE) test-tools lint test-rust site test-wheel
+	$(SIDE_BY_SIDE) test-together test-deployment
+	$(MAKE) --no-print-directory --keep-going test-alone chaos
+
+# The linters and the quick tests. It needs no root.
+QUICK_TESTS := $(patsubst %,tests/test_%.py,actors cancel errors generators objects placement_groups replay retries tasks) \
+	$(patsubst %,tests/recovery/test_%.py,divergence restart state)
+check:
+	$(SIDE_BY_SIDE) build lint test-rust RUST_TESTS="--workspace $(patsubst %,--exclude upwell-%,fuzz model scale sim)"
+	$(PYTEST) --numprocesses $(CORES) --maxprocesses 12 $(QUICK_TESTS)
 
 lint: .venv/dev-tools rust-tools
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	cargo clippy --locked --target-dir target/clippy --workspace --all-targets -- -D warnings
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/python deploy/notices.py
 
-test-rust: .venv/build-tools
-	cargo test --locked --workspace
+RUST_TESTS ?= --workspace
+test-rust: .venv/build-tools rust-tools
+	cargo nextest run --locked --no-fail-fast --status-level slow $(RUST_TESTS)
 
-# Most tests mostly wait, so their files run side by side. Those that fill the machine have it to themselves.
-HEAVY_TESTS := $(patsubst %,tests/test_%.py,climb crowd dashboard documents endurance examples fleet machines simulated training)
-TEST_PROCESSES ?= $(shell [ $$(nproc) -ge 24 ] && echo 6 || echo 4)
-test-python: build .venv/dev-tools system-tools
-	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) --dist loadfile \
-		$(addprefix --ignore=,$(HEAVY_TESTS) tests/test_bugs.py)
-	$(BIN)/python -m pytest -ra $(HEAVY_TESTS)
-
-# Ray's own libraries on Upwell. Ray stays out of .venv, so that no other test can find it.
+# Ray stays out of .venv, so that only the tests of its libraries can find it.
 OLDEST_RAY := 2.53.0
 NEWEST_RAY := 2.61.0
-test-libraries: build .venv/dev-tools build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
-	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) tests/ray_libraries
+test-tools: build .venv/dev-tools system-tools build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
 
-# A program for each bug that has been found, on a cluster of its own. It needs root.
-BUG_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
-test-bugs: build .venv/dev-tools system-tools build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
-	$(BIN)/python -m pytest -ra --numprocesses $(BUG_PROCESSES) --dist worksteal -m "not alone" tests/test_bugs.py
-	$(BIN)/python -m pytest -ra -m alone tests/test_bugs.py
+# One queue for all that may share the machine: tests/conftest.py orders it.
+TEST_PROCESSES ?= $(shell echo $$(( ($(CORES) * 7 + 7) / 8 )))
+test-together: test-tools
+	$(PYTEST) --numprocesses $(TEST_PROCESSES) --durations 10 -m "not alone"
 
-# The same programs at length, on Upwell and on Ray, at both ends of the range. It needs root, and about twenty minutes.
+test-alone: test-tools
+	$(PYTEST) --durations 10 -m alone
+
+# Ray's libraries at length, on Upwell and on Ray, at both ends of the range. It needs root, and about twenty minutes.
 bench-libraries: build .venv/dev-tools $(patsubst %,build/ray/%/.done,common $(OLDEST_RAY) $(NEWEST_RAY))
 	$(BIN)/python -m benchmarks.ray_libraries $(OLDEST_RAY) $(NEWEST_RAY)
 
-# Slurm, and Kubernetes' manifests. It needs root, and installs Slurm if that is missing.
-test-deployment: build .venv/dev-tools
+# Slurm, and Kubernetes' manifests. It needs root.
+test-deployment: build .venv/dev-tools system-tools
 	tests/deployment/run tests/deployment
 
 # For .venv's Python only, and this machine's C library, which spares it a second build.
@@ -140,18 +150,23 @@ endurance: build .venv/plot-tools
 	$(call ENDURE,hour,--minutes 2 --kill-every-s 20)
 
 rust-tools:
-	@cargo fmt --version > /dev/null 2>&1 && cargo clippy --version > /dev/null 2>&1 || rustup component add rustfmt clippy
+	@cargo nextest --version > /dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
 
 # The dashboard is tested in a real browser, /metrics by a real Prometheus, and faults on real links and disks.
 # Installing them needs root.
 system-tools:
-	@which chromium chromedriver prometheus promtool ip nft mkfs.ext4 > /dev/null || { apt-get update && \
-		DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends \
-		chromium chromium-driver prometheus iproute2 nftables e2fsprogs; }
+	@PATH=$$PATH:/usr/sbin:/sbin which chromium chromedriver prometheus promtool ip nft mkfs.ext4 openssl slurmd slurmctld srun \
+		> /dev/null || { apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends \
+		chromium chromium-driver prometheus iproute2 nftables e2fsprogs openssl slurmd slurmctld slurm-client; }
+
+# After a change to the dependencies in pyproject.toml. PIN_FLAGS=--upgrade moves every pin.
+pins: .venv/dev-tools
+	$(BIN)/uv pip compile --quiet --universal --python-version 3.10 --no-header --no-annotate $(PIN_FLAGS) \
+		pyproject.toml --group test --output-file $(PINS)
 
 .venv/build-tools:
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet "pip>=25.1" "maturin>=1.9,<2" numpy psutil
+	$(BIN)/pip install --quiet --constraint $(PINS) maturin cloudpickle pathspec numpy psutil
 	touch $@
 
 # The stamp bears the time at which the build began, so that an edit made meanwhile is not missed.
@@ -161,12 +176,11 @@ system-tools:
 	mv $@.began $@
 
 .venv/plot-tools: .venv/build-tools
-	$(BIN)/pip install --quiet "matplotlib>=3.7"
+	$(BIN)/pip install --quiet --constraint $(PINS) matplotlib
 	touch $@
 
-.venv/dev-tools: .venv/build-tools pyproject.toml
-	$(BIN)/pip install --quiet "pip>=25.1"
-	$(BIN)/pip install --quiet --group test
+.venv/dev-tools: .venv/build-tools $(PINS)
+	$(BIN)/pip install --quiet --no-deps --requirement $(PINS)
 	touch $@
 
 build/ray/common/.done: benchmarks/ray_libraries/requirements.txt | .venv/build-tools

@@ -1,5 +1,6 @@
-"""The clusters that tests run on."""
+"""The clusters that tests run on, and the order of the tests."""
 
+import collections
 import os
 import tempfile
 
@@ -7,6 +8,25 @@ import pytest
 
 import upwell
 from support import CLUSTER_NODES, CPUS, LocalCluster
+
+USUAL_TEST_S = 2
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    """A file's tests share clusters, so they stay in one process. The longest files and programs begin first."""
+    if not hasattr(config, "workerinput"):
+        return
+    groups, seconds = {}, collections.Counter()
+    for item in items:
+        if program := item.get_closest_marker("program"):
+            groups[item] = item.nodeid
+            seconds[item.nodeid] = program.kwargs["seconds"]
+        else:
+            groups[item] = item.module.__name__
+            seconds[groups[item]] += USUAL_TEST_S
+            item.add_marker(pytest.mark.xdist_group(groups[item]))
+    items.sort(key=lambda item: (-seconds[groups[item]], groups[item]))
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -43,6 +43,7 @@ def programs():
         yield pytest.param(path, id=f"{bug}-{path.parent.name}/{path.stem}", marks=marks)
 
 
+@pytest.mark.program(seconds=9)
 @pytest.mark.timeout(300)  # The harness ends a program sooner.
 @pytest.mark.parametrize("program", list(programs()))
 def test_the_program_gets_the_right_answer(program, tmp_path):

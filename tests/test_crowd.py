@@ -11,6 +11,7 @@ from benchmarks.crowd.cluster import started
 from support import Counter, on_node, until
 
 NODES = 24
+pytestmark = pytest.mark.alone
 
 
 @pytest.fixture(scope="module")

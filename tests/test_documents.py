@@ -14,6 +14,7 @@ from support import UPWELL, LocalCluster
 
 # The commands of other pages are benchmarks, or stand for a user's own files and machines.
 WALKTHROUGHS = ["docs/tutorial.md", "docs/from-ray.md", "docs/operating.md", "docs/backups.md"]
+pytestmark = pytest.mark.alone  # The examples use the default ports.
 
 
 @pytest.fixture

@@ -12,6 +12,7 @@ ROOT = Path(__file__).parent.parent
 SHAPES = ["stepped_actors", "returned_refs", "chain_100kB", "hot_buffer"]
 
 
+@pytest.mark.alone
 @pytest.mark.timeout(300)
 def test_hosts_run_the_main_job_and_the_shapes_in_step_and_leave_nothing_behind(tmp_path, monkeypatch):
     network = f"127.{secrets.randbelow(200) + 20}.{secrets.randbelow(250)}"

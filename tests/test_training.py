@@ -44,7 +44,9 @@ def test_answers_are_right_and_every_call_is_timed_without_a_fault(declaration):
     assert result["tasks_placed_locally"] is not None
 
 
-@pytest.mark.xfail(reason="P5 is a known issue", strict=False)  # A quiet, fast machine comes close now and then.
+# A quiet, fast machine comes close now and then.
+@pytest.mark.alone
+@pytest.mark.xfail(reason="P5 is a known issue", raises=AssertionError, strict=False)
 def test_scheduling_adds_under_five_milliseconds_at_full_load():
     command = [sys.executable, "-m", "benchmarks.training", "--seconds=8", "--json"]
     result = json.loads(subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True).stdout.splitlines()[-1])

@@ -27,6 +27,10 @@ SANDBOX = [
 ENVIRONMENT = {"PYTHONPATH": str(HERE.parents[1]), "PYTHONUNBUFFERED": "1", "OMP_NUM_THREADS": "1"}
 
 
+def all_programs() -> list[str]:
+    return sorted(path.stem for path in HERE.glob("programs/*.py"))
+
+
 def try_program(name: str, is_control: bool, logs: Path) -> str:
     folder = Path(tempfile.mkdtemp(prefix="upwell-trial-"))
     command = [*SANDBOX, sys.executable, HERE / "programs" / f"{name}.py", folder, *["--control"] * is_control]
@@ -53,7 +57,7 @@ def main() -> bool:
     if os.geteuid() != 0:
         sys.exit("Namespaces need root: run this under sudo.")
     args.logs.mkdir(parents=True, exist_ok=True)
-    names = args.programs or sorted(path.stem for path in HERE.glob("programs/*.py"))
+    names = args.programs or all_programs()
     with ThreadPoolExecutor(args.jobs) as pool:
         counts = Counter(pool.map(lambda name: try_program(name, args.control, args.logs), names))
     print(", ".join(f"{count} {verdict}" for verdict, count in counts.most_common()) + f". Output is in {args.logs}")

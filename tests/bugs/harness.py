@@ -105,7 +105,7 @@ def until(condition, timeout=30):
 
 
 def use_rays_libraries():
-    """From where `make test-libraries` installs them, or else from PYTHONPATH."""
+    """From where `make test-tools` installs them, or else from PYTHONPATH."""
     installed = Path(ray.__file__).parents[2] / "build" / "ray"
     folders = [
         *map(str, sorted(installed.glob("2.*"))[-1:] + list(installed.glob("common"))),
@@ -113,7 +113,7 @@ def use_rays_libraries():
     ]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, folders))
     trial = subprocess.run([UPWELL, "run", "-c", "import ray.tune"], timeout=120)
-    assert trial.returncode == 0, "this program needs Ray's libraries: see `make test-libraries`"
+    assert trial.returncode == 0, "this program needs Ray's libraries: see `make test-tools`"
 
 
 def run(main):

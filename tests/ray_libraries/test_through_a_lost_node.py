@@ -8,6 +8,7 @@ from upwell._as_ray.installed import NEWEST
 VERSION = "{}.{}.0".format(*NEWEST)
 
 
+@pytest.mark.program(seconds=60)
 @pytest.mark.timeout(660)
 @pytest.mark.parametrize(
     ("program", "length"), [("ppo_under_tune", 3), ("torch_trainer", 6), ("ppo", 6), ("asha", 12), ("pbt", 12)]

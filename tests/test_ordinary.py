@@ -1,0 +1,13 @@
+"""The programs of chaos/ordinary, each through the deaths of nodes and workers. They need root."""
+
+import pytest
+
+from chaos.ordinary.__main__ import LIMIT_S, PASSING, all_programs, try_program
+
+
+@pytest.mark.program(seconds=20)
+@pytest.mark.timeout(LIMIT_S + 60)
+@pytest.mark.parametrize("name", all_programs())
+def test_an_ordinary_program_ends_right(name, tmp_path, monkeypatch):
+    monkeypatch.setenv("UPWELL_HOME", str(tmp_path / "home"))
+    assert try_program(name, False, tmp_path) in PASSING
