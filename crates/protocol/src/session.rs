@@ -223,6 +223,26 @@ pub enum Op {
     /// The step `within` is about to use an input of this many bytes. It waits for room as that would, and is answered
     /// by an empty [`Reply::Ready`]. If there is none, and the step cannot be left out of a replay, by a [`Reply::Stuck`].
     MayRecord(u64),
+    /// The worker's whole process as it was once it had made the requests that follow. Answered by [`Reply::Cut`].
+    Cut(Box<Cut>),
+    /// What follows comes with no cut, so until the next one the job could be recovered only by a replay.
+    Uncover,
+}
+
+/// A link of a job's *chain*: an image of its process, and then a delta for each batch of outputs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cut {
+    /// So many of the next requests enter the log together with it, or not at all. A process that is restored from it
+    /// therefore knows that they have taken effect, under the IDs that it proposed.
+    pub requests: u32,
+    pub state: Value,
+    /// It is a whole image, and replaces the chain that there was.
+    pub is_base: bool,
+    /// The objects that the process has refs to: all of them, or else those that the chain does not hold yet.
+    pub holds: Vec<ObjectId>,
+    pub has_all_holds: bool,
+    /// The steps that the process is in the middle of.
+    pub begun: Vec<TaskId>,
 }
 
 /// How a submitted script's node is to finish its step, if its process exits or has crashed for the last
@@ -305,6 +325,7 @@ impl Op {
             Op::Finish(finish) => {
                 finish.results.iter().chain(&finish.checkpoint).flat_map(Value::holds).for_each(visit)
             }
+            Op::Cut(cut) => cut.state.holds().chain(cut.holds.iter().copied()).for_each(visit),
             Op::Cancel(cancel) => visit(cancel.task.result(0)),
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
@@ -337,6 +358,7 @@ impl Op {
             | Op::Disown
             | Op::LetGo(_)
             | Op::Decline
+            | Op::Uncover
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }
             | Op::Warn { .. }
@@ -525,6 +547,13 @@ pub enum Reply {
         value: ObjectId,
         actors: Vec<ObjectId>,
     },
+    /// Answers [`Op::Cut`], whose requests are served either way. If it is not kept, neither is the chain before it.
+    Cut {
+        is_kept: bool,
+    },
+    /// Precedes the [`Reply::Restore`] of a chain's base, as often as its deltas take. After [`Op::Restored`] the process
+    /// goes on with the steps that it had begun, and is sent only the others.
+    Deltas(Vec<Value>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -599,7 +628,7 @@ impl Reply {
     pub fn values(&self) -> impl Iterator<Item = &Value> {
         let bundled = if let Reply::Bundle(runs) = self { &runs[..] } else { &[] };
         let own = match self {
-            Reply::Values { values, .. } | Reply::Run(Run { values, .. }) => values,
+            Reply::Values { values, .. } | Reply::Run(Run { values, .. }) | Reply::Deltas(values) => values,
             Reply::Restore { checkpoint, .. } => std::slice::from_ref(checkpoint),
             _ => &[],
         };

@@ -35,7 +35,7 @@ pub fn require(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
 impl Request {
     pub fn validate(&self, caller: CallerId, is_driver: bool) -> Result<(), Invalid> {
         // A worker's other requests are about a step or an actor, and are ignored unless the session has that.
-        let is_a_workers = matches!(self.op, Op::Retire | Op::Follow(_) | Op::Outdated);
+        let is_a_workers = matches!(self.op, Op::Retire | Op::Follow(_) | Op::Outdated | Op::Cut(_));
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
         let own = |id: TaskId| require(id.caller == caller && !id.is_farewell(), Invalid::ForeignId(id));
         match &self.op {
@@ -43,6 +43,7 @@ impl Request {
             Op::Put { id, .. } => own(*id)?,
             Op::EndCheckpoint(Some(capture)) => capture.base.iter().try_for_each(|(id, _)| own(*id))?,
             Op::Hold(objects) => holdable(objects)?,
+            Op::Cut(cut) => holdable(&cut.holds)?,
             Op::Pin(object) => holdable(&[*object])?,
             Op::Get(objects) | Op::Wait { objects, .. } => readable(objects)?,
             _ => {}
@@ -64,6 +65,7 @@ impl Op {
         let (values, checkpoint) = match self {
             Op::Put { value, .. } => (std::slice::from_ref(value), None),
             Op::Yield(yielded) => (yielded.item.as_slice(), None),
+            Op::Cut(cut) => (std::slice::from_ref(&cut.state), None),
             Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
             Op::Checkpoint { state, .. } => (&[][..], state.as_ref()),
             Op::EndCheckpoint(Some(capture)) => {

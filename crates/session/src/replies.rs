@@ -49,6 +49,7 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Checkpointed { is_kept: true } => self.capture = CaptureStage::Kept,
             Reply::Checkpointed { is_kept: false } => self.capture = CaptureStage::Dropped,
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
+            Reply::Cut { .. } | Reply::Deltas(_) => {}
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => self.handle_cancel(step),
             Reply::Carrier { value, actors } => self.outputs.push_back(Output::Carrier { value, actors }),

@@ -118,6 +118,7 @@ fn values_of(op: &mut Op) -> impl Iterator<Item = &mut Value> {
     let (values, last) = match op {
         Op::Finish(finish) => (&mut finish.results[..], finish.checkpoint.as_mut()),
         Op::Put { value, .. } => (&mut [][..], Some(value)),
+        Op::Cut(cut) => (&mut [][..], Some(&mut cut.state)),
         Op::Yield(yielded) => (&mut [][..], yielded.item.as_mut()),
         Op::Checkpoint { state, .. } => (&mut [][..], state.as_mut()),
         Op::EndCheckpoint(Some(capture)) => {

@@ -7,6 +7,7 @@ use upwell_protocol::{Cancel, Digest, Fingerprint};
 
 use super::background::Background;
 use super::crashes::Deaths;
+use super::cuts::Chain;
 use super::fallback::Fallback;
 use super::savepoints::Savepoint;
 
@@ -28,6 +29,40 @@ pub struct Annex {
     pub(super) background: Option<Box<Background>>,
     /// The latest call that used up its retries while the actor had other threads, which may have seen what it did.
     pub(super) left_out: Option<u64>,
+    /// Format 35 had none, so it is [`stored`] behind the rest.
+    #[serde(skip)]
+    pub(super) chain: Option<Box<Chain>>,
+}
+
+/// Encodes a job's annex as format 35 did, unless it has a chain.
+pub(super) mod stored {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Annex, Chain};
+
+    #[derive(Serialize, Deserialize)]
+    enum Stored<A, C> {
+        None,
+        Plain(A),
+        Chained(A, C),
+    }
+
+    pub fn serialize<S: Serializer>(annex: &Option<Box<Annex>>, encoder: S) -> Result<S::Ok, S::Error> {
+        let stored = match annex.as_ref().map(|annex| (annex, &annex.chain)) {
+            None => Stored::None,
+            Some((annex, None)) => Stored::Plain(annex),
+            Some((annex, Some(chain))) => Stored::Chained(annex, chain),
+        };
+        stored.serialize(encoder)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(decoder: D) -> Result<Option<Box<Annex>>, D::Error> {
+        Ok(match Stored::<Annex, Box<Chain>>::deserialize(decoder)? {
+            Stored::None => None,
+            Stored::Plain(annex) => Some(annex.into()),
+            Stored::Chained(annex, chain) => Some(Annex { chain: Some(chain), ..annex }.into()),
+        })
+    }
 }
 
 /// What all the attempts at a step have yielded between them.

@@ -109,6 +109,7 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
     }
     if let Some(annex) = &mut job.annex {
         annex.close(id.index);
+        annex.chain.iter_mut().for_each(|chain| chain.handle_skip(id.index));
         let savepoint = annex.savepoints.remove(&id.index);
         d.tables.objects.release_all(savepoint.iter().flat_map(|savepoint| savepoint.state.holds()));
     }

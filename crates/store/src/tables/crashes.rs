@@ -9,7 +9,7 @@ use upwell_protocol::{Extras, Failure, TaskId};
 
 use super::delivery::Delivery;
 use super::job::{Job, StepId};
-use super::{cancel, errands, fallback, progress, restarts};
+use super::{cancel, cuts, errands, fallback, progress, restarts};
 
 /// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
 const EXACT_RERUNS: u8 = 3;
@@ -62,6 +62,10 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     if job.has_state_to_lose() {
         return restarts::lose(d, id, "its worker ended");
     }
+    if is_own_doing && is_chain_doomed(job, &during) {
+        cuts::discard(d.tables, id);
+    }
+    let job = d.tables.jobs.named(id);
     let annex = job.annex.get_or_insert_default();
     let is_in_a_row = job.crashes > 0 && matches!(during, During::Recovery);
     annex.failed_recoveries *= u32::from(is_in_a_row);
@@ -86,6 +90,19 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     let may_blame_inputs = is_own_doing && steps.len() == 1;
     for (index, outputs) in steps {
         strike(d, StepId { job: id, index }, outputs, may_blame_inputs);
+    }
+}
+
+/// A process that has ended itself once may have had bad luck. If it does so again and has got no further, the cause may
+/// lie in its state, and only a replay can be made to forget anything.
+fn is_chain_doomed(job: &Job, during: &During) -> bool {
+    let (Some(chain), Some(annex)) = (job.current_chain(), &job.annex) else { return false };
+    let is_stuck = |&(index, outputs): &(u64, u64)| {
+        chain.has_begun(index) && annex.deaths.get(&index).is_some_and(|deaths| outputs <= deaths.furthest)
+    };
+    match during {
+        During::Steps(steps) => steps.iter().any(is_stuck),
+        During::Rest | During::Recovery => job.crashes > 0,
     }
 }
 

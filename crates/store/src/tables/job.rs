@@ -14,6 +14,7 @@ use super::abandonment::Reach;
 use super::actor::{Actor, Call};
 use super::annex::Annex;
 use super::background::{Background, Extent};
+use super::cuts::Chain;
 use super::fallback::Cut;
 use super::record::{MoveReason, Slot};
 use super::savepoints::Prefix;
@@ -43,6 +44,7 @@ pub struct Job {
     /// How often its worker has died since it last finished a step.
     pub(super) crashes: u32,
     pub(super) is_suspect: bool,
+    #[serde(with = "super::annex::stored")]
     pub annex: Option<Box<Annex>>,
 }
 
@@ -281,6 +283,7 @@ impl Job {
             .chain(self.background().into_iter().flat_map(|background| background.step.held.iter().copied()))
             .chain(self.annex.iter().flat_map(|annex| annex.savepoints.values()).flat_map(|it| it.state.holds()))
             .chain(self.held_by_fallback())
+            .chain(self.any_chain().into_iter().flat_map(Chain::holds))
             .chain(unlogged.flat_map(|spec| spec.holds()))
             .chain(self.barriers.values().copied())
             .chain(living.flat_map(|actor| actor.holds()))

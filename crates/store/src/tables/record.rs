@@ -15,6 +15,7 @@ use super::absences::Absence;
 use super::actor::{Call, Fence};
 use super::background::Extent;
 use super::crashes::Crash;
+use super::cuts::Link;
 use super::estates::{Ruling, Word};
 use super::groups::{Decision, Note};
 use super::job::{Job, StepId};
@@ -209,6 +210,18 @@ pub enum Record {
     Settle,
     /// One more tick of the retention period has passed.
     Age,
+
+    /// The job's process as it is after all its outputs so far.
+    Cut {
+        job: TaskId,
+        link: Box<Link>,
+    },
+    /// The job makes an output that its chain does not cover.
+    Uncover(TaskId),
+    /// Nothing more will be added to the job's chain, which is behind.
+    DropChain(TaskId),
+    /// The job cannot be restored from its chain, so it goes back to its history.
+    FallBackFromChain(TaskId),
 }
 
 /// Who asked, and so who holds what was made.

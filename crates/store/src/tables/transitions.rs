@@ -9,7 +9,7 @@ use super::job::Answer;
 use super::objects::{Custody, Marks};
 use super::record::{By, Letter, Record};
 use super::{
-    Effect, absences, cancel, crashes, estates, fallback, groups, loss, progress, restarts, savepoints, streams,
+    Effect, absences, cancel, crashes, cuts, estates, fallback, groups, loss, progress, restarts, savepoints, streams,
     submissions, succession,
 };
 
@@ -78,6 +78,10 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Savepoint { step, covered, state } => savepoints::save(tables, step, covered, state),
         Record::FallBack(job) => fallback::fall_back(d, job),
         Record::DropFallback(job) => fallback::give_up(tables, job),
+        Record::Cut { job, link } => cuts::extend(tables, job, *link),
+        Record::Uncover(job) => cuts::uncover(tables, job),
+        Record::DropChain(job) => cuts::discard(tables, job),
+        Record::FallBackFromChain(job) => cuts::fall_back(d, job),
         Record::Unfit { job, node } => savepoints::shun(d, job, node),
         Record::Farewell(actor) => super::errands::bid_farewell(d, actor),
         Record::LetGo { job, before, running, actors } => {

@@ -173,7 +173,7 @@ impl Desk<'_> {
             Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
             Op::Consume { task, count } => self.ledger.commit(cx, Record::Consume { by, task, count }),
             Op::Unrepeatable | Op::AcceptDormancy(_) | Op::Will(_) => {}
-            Op::Flush => {}
+            Op::Flush | Op::Cut(_) | Op::Uncover => {}
 
             Op::Get(objects) => {
                 self.pairing.handle_get(cx.now, id.session, &objects);

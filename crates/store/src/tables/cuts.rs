@@ -1,0 +1,118 @@
+//! A job's *chain*: an image of its process, and a delta of that with each batch of its outputs.
+//!
+//! While every output has come with a cut, a new worker goes on from the last one, and nothing that was shown runs again.
+//! The job's history is kept beside the chain. It is replayed if an output has had to leave without a cut, if no machine
+//! can restore the chain, or if that holds a step which is bound to crash.
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{Conditions, Kind, ObjectId, TaskId, Value};
+
+use super::delivery::Delivery;
+use super::job::Job;
+use super::submissions::admit_copied;
+use super::{Effect, Tables};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chain {
+    pub base: Value,
+    pub deltas: Vec<Value>,
+    /// What the process had refs to at the last cut, and perhaps more.
+    holds: Vec<ObjectId>,
+    pub begun: Vec<Begun>,
+    /// No output has left since the last cut.
+    is_current: bool,
+}
+
+/// A step that a cut has found running.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Begun {
+    pub index: u64,
+    /// How many it had made, by which a later death is judged to have come further on.
+    pub outputs: u64,
+}
+
+/// As [`upwell_protocol::session::Cut`]. The outputs that it covers come just before it, in the same entry of the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    pub state: Value,
+    pub is_base: bool,
+    pub holds: Vec<ObjectId>,
+    pub has_all_holds: bool,
+    pub begun: Vec<Begun>,
+}
+
+impl Chain {
+    pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        self.deltas.iter().chain([&self.base]).flat_map(Value::holds).chain(self.holds.iter().copied())
+    }
+
+    /// The actor is to go on as if it had not been called, and no single call can be taken out of a process.
+    pub(super) fn handle_skip(&mut self, index: u64) {
+        self.is_current &= !self.has_begun(index);
+    }
+
+    pub(super) fn has_begun(&self, index: u64) -> bool {
+        self.begun.iter().any(|begun| begun.index == index)
+    }
+}
+
+impl Job {
+    pub(super) fn any_chain(&self) -> Option<&Chain> {
+        self.annex.as_ref()?.chain.as_deref()
+    }
+
+    /// Whether a delta could be added.
+    pub fn has_chain(&self) -> bool {
+        self.any_chain().is_some()
+    }
+
+    /// The one that a new worker would go on from.
+    pub fn current_chain(&self) -> Option<&Chain> {
+        self.any_chain().filter(|chain| chain.is_current)
+    }
+}
+
+pub(super) fn extend(tables: &mut Tables, id: TaskId, Link { state, is_base, holds, has_all_holds, begun }: Link) {
+    let mut freed = Vec::from_iter(admit_copied(tables, &state));
+    tables.objects.hold_all(state.holds().chain(holds.iter().copied()));
+    let slot = &mut tables.jobs.named(id).annex.get_or_insert_default().chain;
+    if is_base {
+        let chain = Chain { base: state, deltas: Vec::new(), holds, begun, is_current: true };
+        freed.extend(slot.replace(chain.into()).iter().flat_map(|earlier| earlier.holds()));
+    } else {
+        let chain = slot.as_mut().expect("a delta follows a base");
+        if has_all_holds {
+            freed.append(&mut chain.holds);
+        }
+        chain.deltas.push(state);
+        chain.holds.extend(holds);
+        (chain.begun, chain.is_current) = (begun, true);
+    }
+    tables.objects.release_gradually(freed, tables.release_ration());
+}
+
+/// The chain stays for its worker to add to, but keeps nothing else alive meanwhile.
+pub(super) fn uncover(tables: &mut Tables, id: TaskId) {
+    if let Some(chain) = tables.jobs.named(id).annex.as_mut().and_then(|annex| annex.chain.as_mut()) {
+        chain.is_current = false;
+        let freed = std::mem::take(&mut chain.holds);
+        tables.objects.release_gradually(freed, tables.release_ration());
+    }
+}
+
+pub(super) fn discard(tables: &mut Tables, id: TaskId) {
+    if let Some(chain) = tables.jobs.named(id).annex.as_mut().and_then(|annex| annex.chain.take()) {
+        tables.objects.release_gradually(chain.holds(), tables.release_ration());
+    }
+}
+
+/// The chain cannot be restored. So the job is replayed, and any node may try it again.
+pub(super) fn fall_back(d: &mut Delivery, id: TaskId) {
+    discard(d.tables, id);
+    let job = d.tables.jobs.named(id);
+    if let Kind::Task(demand) | Kind::Actor(demand, _) = &mut job.spec_mut().kind {
+        demand.terms = Conditions { unfit: Vec::new(), ..Conditions::clone(&demand.terms) }.into();
+    }
+    job.crashes = 0;
+    d.effects.push(Effect::Stopped(id));
+}
