@@ -879,6 +879,12 @@ class Session:
     def warn_once(self, driver: str, key: str, text: str) -> None:
         """Gives a program a warning that survives failures, unless any process has given it one with this key."""
 
+    def offer_source(self, driver: str, key: str, source: bytes | None) -> list[tuple[str, bytes]] | Failure:
+        """It becomes the program's, unless that has one with this key. Returns all whose keys begin with this one.
+
+        The question enters no history.
+        """
+
     def list_warnings(self, driver: str) -> list[tuple[str, str]] | Failure:
         """The key and text of each such warning that the driver's program has had, oldest first."""
 

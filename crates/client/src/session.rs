@@ -362,6 +362,16 @@ impl Session {
         Ok(Ok((self.hold(actor)?, bytes.slice(ObjectId::BYTES..))))
     }
 
+    /// Whatever `act` asks enters no history, so a replay need not ask it.
+    pub fn outside_history<T>(&self, act: impl FnOnce() -> T) -> T {
+        let (contexts, no_step) = (&self.author.contexts, ObjectId::from_bytes([0; ObjectId::BYTES]).task);
+        let context = contexts.get();
+        contexts.set(upwell_session::Context { step: Some(no_step), ..Default::default() });
+        let outcome = act();
+        contexts.set(context);
+        outcome
+    }
+
     /// Submits a question that the engine answers itself, and waits for the answer.
     pub fn inquire(&self, host: &impl Host, question: &Recipe) -> Result<Result<Bytes, Failure>, Error> {
         let result = self.submit(host, question, &Outgoing::default(), &[])?;

@@ -49,6 +49,17 @@ pub enum Kind {
     ListWarnings(CallerId),
     /// Overtakes queued calls, and runs none. Its one result is empty, or the failure that a call would meet.
     Ping(ActorId),
+    /// Its one result is each of the program's sources whose key begins with the offer's, encoded with that key.
+    OfferSource(Box<SourceOffer>),
+}
+
+/// The source of a module, which becomes its program's unless that has one under this key already.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceOffer {
+    pub driver: CallerId,
+    pub key: String,
+    /// `None` only asks.
+    pub source: Option<Bytes>,
 }
 
 /// What a task or an actor asks of the node that runs it.
@@ -191,7 +202,8 @@ impl Spec {
             | Kind::Lookup(_)
             | Kind::ListNames(_)
             | Kind::ListWarnings(_)
-            | Kind::Ping(_) => None,
+            | Kind::Ping(_)
+            | Kind::OfferSource(_) => None,
         }
     }
 }

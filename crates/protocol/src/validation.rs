@@ -84,9 +84,12 @@ impl Spec {
             Kind::Task(_) | Kind::Call(_) if self.stream().is_some() => self.returns == 1,
             Kind::Task(_) | Kind::Call(_) => self.returns <= MAX_RETURNS,
             Kind::Actor(_, options) => self.returns == u32::from(options.name.is_some()),
-            Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) | Kind::Ping(_) => {
-                self.returns == 1
-            }
+            Kind::Kill { .. }
+            | Kind::Lookup(_)
+            | Kind::ListNames(_)
+            | Kind::ListWarnings(_)
+            | Kind::Ping(_)
+            | Kind::OfferSource(_) => self.returns == 1,
         };
         require(has_right_returns, Invalid::ResultCount(self.returns as usize))?;
         require(is_step || self.stream().is_none(), Invalid::Other("only a task or a call can yield"))?;

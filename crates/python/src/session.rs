@@ -286,6 +286,19 @@ impl Session {
         self.inquire(py, &question, |bytes| codec::decode(bytes).map(spell))
     }
 
+    fn offer_source<'py>(
+        &self,
+        py: Python<'py>,
+        driver: &str,
+        key: String,
+        source: Option<Vec<u8>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let offer =
+            upwell_protocol::SourceOffer { driver: text::parse_id(driver)?, key, source: source.map(Into::into) };
+        let question = client::Recipe::offer_source(offer);
+        self.client.outside_history(|| self.inquire(py, &question, codec::decode::<Vec<(String, Vec<u8>)>>))
+    }
+
     fn notify(&self, driver: &str, stream: &str, source: String, text: String) -> PyResult<()> {
         self.client.notify(text::parse_id(driver)?, text::notice_from(stream, source, text)?).or_raise()
     }

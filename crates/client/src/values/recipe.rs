@@ -1,7 +1,9 @@
 //! What is the same each time that one function, class or method is submitted.
 
 use upwell_protocol::session::CallSite;
-use upwell_protocol::{ActorOptions, CallerId, Demand, Digest, Extras, Flow, Kind, ObjectId, Spec, TaskId, codec};
+use upwell_protocol::{
+    ActorOptions, CallerId, Demand, Digest, Extras, Flow, Kind, ObjectId, SourceOffer, Spec, TaskId, codec,
+};
 use upwell_session::Program;
 
 use super::digest::Hash;
@@ -49,6 +51,10 @@ impl Recipe {
         Self::new("list_warnings".into(), Kind::ListWarnings(driver), None, 1, false)
     }
 
+    pub fn offer_source(offer: SourceOffer) -> Self {
+        Self::new("offer_source".into(), Kind::OfferSource(Box::new(offer)), None, 1, false)
+    }
+
     pub fn list_names(prefix: String) -> Self {
         Self::new("list_names".into(), Kind::ListNames(prefix), None, 1, false)
     }
@@ -70,7 +76,8 @@ impl Recipe {
             | Kind::Lookup(_)
             | Kind::ListNames(_)
             | Kind::ListWarnings(_)
-            | Kind::Ping(_) => codec::encode(&("other", &kind)),
+            | Kind::Ping(_)
+            | Kind::OfferSource(_) => codec::encode(&("other", &kind)),
         };
         let digest = Hash::default().then_bytes(&codec::encode(&(meaning, &label, returns, deterministic))).into();
         let likeness = matches!(kind, Kind::Call(_) | Kind::Actor(..)).then_some(digest);

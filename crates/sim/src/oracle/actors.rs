@@ -68,7 +68,12 @@ impl Actors {
                 self.lookups.extend(self.winners.get(name).map(|winners| (spec.id, winners.clone())));
                 self.killed_before.insert(spec.id, self.killed.len());
             }
-            Kind::Task(_) | Kind::Kill { .. } | Kind::ListNames(_) | Kind::ListWarnings(_) | Kind::Ping(_) => {}
+            Kind::Task(_)
+            | Kind::Kill { .. }
+            | Kind::ListNames(_)
+            | Kind::ListWarnings(_)
+            | Kind::OfferSource(_)
+            | Kind::Ping(_) => {}
         }
     }
 

@@ -628,6 +628,7 @@ impl Oracle {
             | Kind::Lookup(_)
             | Kind::ListNames(_)
             | Kind::ListWarnings(_)
+            | Kind::OfferSource(_)
             | Kind::Ping(_) => false,
         })
     }

@@ -9,7 +9,9 @@ use super::names::Asker;
 use super::objects::{Chore, Marks, Objects, Waiter};
 use super::record::{Envelope, Errand, Letter};
 use super::submissions::await_values;
-use super::{Effect, Tables, absences, cancel, errands, estates, groups, loss, names, streams, succession, warnings};
+use super::{
+    Effect, Tables, absences, cancel, errands, estates, groups, loss, names, sources, streams, succession, warnings,
+};
 
 /// A finished value travels with its ref if it costs little to send in vain. Asking for it would take two letters.
 const MAX_ENCLOSURE_BYTES: usize = 1 << 10;
@@ -152,6 +154,7 @@ impl Delivery<'_> {
             Letter::Absence(driver, absence) => absences::hear(self, driver, absence),
             Letter::Estate(driver, word) => estates::read(self, from, driver, word),
             Letter::Warn(driver, warning) => warnings::receive(self, driver, warning),
+            Letter::OfferSource { task, offer } => sources::receive(self, task, *offer),
             Letter::ListWarnings { task, driver } => warnings::list(self, task, driver),
             Letter::Group(group, note) => groups::read(self, from, group, note),
             Letter::Won(actor) => {

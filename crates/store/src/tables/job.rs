@@ -547,7 +547,9 @@ impl Step {
     }
 
     fn act_of(&mut self, submitted: &Spec) -> Act {
-        if let Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) | Kind::Ping(_) = submitted.kind {
+        if let Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) | Kind::Ping(_) | Kind::OfferSource(_) =
+            submitted.kind
+        {
             return Act::Inquiry;
         }
         let place = self.labels.iter().position(|label| *label == submitted.label).unwrap_or(self.labels.len());

@@ -40,6 +40,13 @@ impl Leases {
     }
 
     /// Whether anything that this caller named is being retained.
+    /// Counts a tick of the retention period for something that is kept for a program. Returns whether it stays.
+    pub(super) fn age_program(&self, driver: CallerId, idle_ticks: &mut u8) -> bool {
+        let is_wanted = self.get(driver).is_some() || self.retains_any_of(driver);
+        *idle_ticks = if is_wanted { 0 } else { *idle_ticks + 1 };
+        *idle_ticks <= RETENTION_TICKS
+    }
+
     pub(super) fn retains_any_of(&self, caller: CallerId) -> bool {
         let first = TaskId { caller, position: 0 }.result(0);
         self.retained.range(first..).next().is_some_and(|(id, _)| id.task.caller == caller)

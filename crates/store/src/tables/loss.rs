@@ -133,6 +133,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Lookup { task, .. }
         | Letter::ListNames { task, .. }
         | Letter::ListWarnings { task, .. }
+        | Letter::OfferSource { task, .. }
         | Letter::Ended { killer: Some(task), .. }
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
         Letter::Group(group, Note::Watch) => groups::ended(d, group),

@@ -37,6 +37,7 @@ mod progress;
 mod record;
 mod restarts;
 mod savepoints;
+mod sources;
 mod streams;
 mod submissions;
 mod succession;
@@ -62,6 +63,7 @@ pub use post::{Channel, Post};
 pub use record::{By, Envelope, MoveReason, Record, Slot};
 pub use savepoints::{Prefix, Savepoint};
 use serde::{Deserialize, Serialize};
+pub use sources::Sources;
 pub use streams::is_news;
 use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, Spec, TaskId, codec};
 pub use warnings::Warnings;
@@ -94,6 +96,8 @@ pub struct Tables {
     expectations: loss::Expectations,
     streams: BTreeMap<TaskId, streams::Stream>,
     warnings: Warnings,
+    #[serde(with = "upwell_protocol::codec::appended")]
+    sources: Sources,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -175,6 +179,7 @@ impl Tables {
             expectations: loss::Expectations::default(),
             streams: BTreeMap::new(),
             warnings: Warnings::default(),
+            sources: Sources::default(),
         }
     }
 
@@ -214,6 +219,10 @@ impl Tables {
 
     pub fn leases(&self) -> &Leases {
         &self.leases
+    }
+
+    pub fn sources(&self) -> &Sources {
+        &self.sources
     }
 
     pub fn warnings(&self) -> &Warnings {

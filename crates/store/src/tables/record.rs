@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::{Branch, CallSite, Finish, Warning};
 use upwell_protocol::{
-    ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, Peer, ShardId, Spec, TaskId, Value,
-    Yield,
+    ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, Peer, ShardId, SourceOffer, Spec,
+    TaskId, Value, Yield,
 };
 
 use super::absences::Absence;
@@ -365,6 +365,11 @@ pub(super) enum Letter {
     Spent(super::abandonment::Spent),
     /// Answers an [`Errand::Fence`].
     Entered(TaskId),
+    /// To the driver's shard.
+    OfferSource {
+        task: TaskId,
+        offer: Box<SourceOffer>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

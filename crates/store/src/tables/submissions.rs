@@ -87,6 +87,10 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             tables.expectations.expect(id, Leg { from: tables.shard, to: driver.shard, hops: 0 });
             d.send(driver.shard, Letter::ListWarnings { task: id, driver });
         }
+        Kind::OfferSource(offer) => {
+            tables.expectations.expect(id, Leg { from: tables.shard, to: offer.driver.shard, hops: 0 });
+            d.send(offer.driver.shard, Letter::OfferSource { task: id, offer: offer.clone() });
+        }
         Kind::Lookup(key) => look_up(d, id, key),
     }
 }

@@ -128,6 +128,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Age => {
             tables.leases.age(&mut tables.objects);
             tables.warnings.age(&tables.leases);
+            tables.sources.age(&tables.leases);
         }
     }
     d.finish_chores();

@@ -8,7 +8,7 @@ use upwell_protocol::{CallerId, TaskId, Value, codec};
 
 use super::Effect;
 use super::delivery::Delivery;
-use super::leases::{Leases, RETENTION_TICKS};
+use super::leases::Leases;
 
 const MAX_WARNINGS_PER_PROGRAM: usize = 1000;
 
@@ -34,11 +34,7 @@ impl Warnings {
 
     /// A submitted script's driver leaves at once, so its warnings last for as long as its result can be waited for.
     pub(super) fn age(&mut self, leases: &Leases) {
-        self.0.retain(|driver, kept| {
-            let is_wanted = leases.get(*driver).is_some() || leases.retains_any_of(*driver);
-            kept.idle_ticks = if is_wanted { 0 } else { kept.idle_ticks + 1 };
-            kept.idle_ticks <= RETENTION_TICKS
-        });
+        self.0.retain(|driver, kept| leases.age_program(*driver, &mut kept.idle_ticks));
     }
 }
 

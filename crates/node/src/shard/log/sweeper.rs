@@ -26,7 +26,7 @@ impl Sweeper {
         if tables.objects().owes() {
             self.settle_at.get_or_insert(cx.now + SETTLE_GAP);
         }
-        if tables.leases().retains_any() || tables.warnings().iter().next().is_some() {
+        if tables.leases().retains_any() || tables.warnings().iter().next().is_some() || !tables.sources().is_empty() {
             self.age_at.get_or_insert(cx.now + retention(cx) / RETENTION_TICKS.into());
         }
     }
