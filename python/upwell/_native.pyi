@@ -393,6 +393,24 @@ class Noise:
         """For the template. Native draws are noticed only on x86-64 with glibc, and only in Python's threads."""
 
     @staticmethod
+    def prepare_net(installed: list[str], /) -> None:
+        """For the template, ahead of `watch`. It raises `OSError` where there can be none: see `crates/interpose`."""
+
+    @staticmethod
+    def start_net(is_heeded: bool, /) -> None:
+        """For a new worker's main thread. It does nothing unless the template was prepared."""
+
+    @staticmethod
+    def has_net() -> bool: ...
+    @staticmethod
+    def count() -> int:
+        """How many things the net has noted in all."""
+
+    @staticmethod
+    def cause() -> str | None:
+        """The first thing that the net noted since noise was last taken, or else before that."""
+
+    @staticmethod
     def begin_filter(is_wanted: bool, /) -> None:
         """For a new worker. If the kernel can show each system call, its task is dormant only if all were harmless."""
 

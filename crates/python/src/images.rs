@@ -9,6 +9,7 @@ use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::types::PyBytes;
 use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use upwell_interpose::exempt;
 use upwell_link::private;
 use upwell_snapshot::{Captured, Declined, Index, Options, Refused, Requirements, Spares, Writer};
 
@@ -73,7 +74,7 @@ pub fn capture_image<'py>(
     };
     let process = std::process::id();
     // SAFETY: the caller keeps the file open for the call, and answers for what it leaves out.
-    let captured = unsafe { upwell_snapshot::capture(BorrowedFd::borrow_raw(out_fd.into()), &options) };
+    let captured = exempt(|| unsafe { upwell_snapshot::capture(BorrowedFd::borrow_raw(out_fd.into()), &options) });
     match captured.map_err(|why| declined(py, why))? {
         Captured::Writing(writer) => {
             let (pause_s, descriptor) = (writer.pause().as_secs_f64(), writer.descriptor());
@@ -222,7 +223,7 @@ pub fn try_image(py: Python, images: Vec<Bound<PyAny>>) -> PyResult<f64> {
     let buffers = Buffers::of(&images)?;
     let images = buffers.slices();
     // SAFETY: images come from the cluster, as the code that a worker runs does.
-    let trial = unsafe { upwell_snapshot::try_restore(&images) }.map_err(refused)?;
+    let trial = exempt(|| unsafe { upwell_snapshot::try_restore(&images) }).map_err(refused)?;
     // Only now may other threads go on. One that had closed a locked file could not have opened it again.
     py.detach(|| trial.wait()).map(|cpu| cpu.as_secs_f64()).map_err(refused)
 }
@@ -237,10 +238,12 @@ pub fn restore_image(
 ) -> PyResult<()> {
     let pass: Vec<RawFd> = pass_fds.into_iter().map(RawFd::from).collect();
     let (buffers, folder) = (Buffers::of(&images)?, folder_of_spares());
+    upwell_interpose::disarm();
     // SAFETY: as for `try_image`.
     let Err(why) = unsafe {
         upwell_snapshot::restore(&buffers.slices(), folder.as_deref().map(Spares), &substitutes, note, &pass)
     };
+    upwell_interpose::arm();
     Err(refused(why))
 }
 

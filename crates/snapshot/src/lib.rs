@@ -28,3 +28,4 @@ pub use capture::{Captured, Options, Resumed, Writer, Written, capture};
 pub use error::{Declined, Refused};
 pub use image::{ImageId, Index, Requirements, Spares};
 pub use restore::{Trial, restore, try_restore};
+pub use threads::ON_RESTORED_THREAD;

@@ -171,6 +171,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
                 sys.breakpointhook = _refuse_breakpoint
             with out_of_the_way():
                 worker = Worker(socket, surroundings)
+            noise.begin()
             worker.serve(may_be_dormant=len(_workers) >= _MANY_WORKERS or "UPWELL_BLOCKED_TASKS" in os.environ)
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)

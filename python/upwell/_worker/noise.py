@@ -5,7 +5,10 @@ The process is saved before anybody is shown what may rest on it.
 
 from __future__ import annotations
 
+import contextlib
 import gc
+import os
+import sys
 from importlib.machinery import ExtensionFileLoader
 from typing import TYPE_CHECKING, Any
 
@@ -25,15 +28,25 @@ _IN_TLS = {
     "ssl:SSLObject": "do_handshake",
 }
 """What is said over a connection does not depend on its keys."""
+_NET = os.environ.get("UPWELL_NET", "0")
+"""With "1", what the net notes is noise. With "watch" it is only counted. See `crates/python/src/noise/net.rs`."""
 
 
 def install() -> None:
+    if _NET != "0":
+        with contextlib.suppress(OSError):
+            Noise.prepare_net([os.path.join(prefix, "lib") for prefix in (sys.prefix, sys.base_prefix)])
     Noise.watch()
     gc.callbacks.append(Noise.note_collection)
     questions.replace_all(_IN_TLS, _ignoring)
     for name in "create_module", "exec_module":  # Most that draw as they load do so for an allocator, or for hashes.
         setattr(ExtensionFileLoader, name, _ignoring(getattr(ExtensionFileLoader, name), name))
     questions.replace_all({"importlib.machinery:SourceFileLoader": "set_data"}, _ignoring)  # It makes `__pycache__`.
+
+
+def begin() -> None:
+    """For a new worker."""
+    Noise.start_net(_NET == "1")
 
 
 def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None:

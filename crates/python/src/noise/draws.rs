@@ -35,8 +35,7 @@ static CALLERS: [Caller; MAX_CALLERS] =
 /// What the interpreter does is recorded.
 pub static INTERPRETERS_CODE: OnceLock<Range<usize>> = OnceLock::new();
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
-/// The first use of a thread-local variable may allocate, and that of a key does not.
-static IS_IGNORED: OnceLock<libc::pthread_key_t> = OnceLock::new();
+static IS_WATCHING: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy)]
 #[repr(usize)]
@@ -65,28 +64,17 @@ pub enum Function {
 }
 
 pub fn watch() {
-    let mut key = 0;
-    // SAFETY: it writes only to the variable that it is given.
-    if unsafe { libc::pthread_key_create(&mut key, None) } == 0 && IS_IGNORED.set(key).is_ok() {
-        #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
-        super::rebinding::install();
-    }
+    IS_WATCHING.store(true, Relaxed);
+    #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+    super::rebinding::install();
 }
 
 pub fn is_watching() -> bool {
-    IS_IGNORED.get().is_some()
+    IS_WATCHING.load(Relaxed)
 }
 
 pub fn is_ignored() -> bool {
-    // SAFETY: the key is never deleted.
-    IS_IGNORED.get().is_none_or(|key| !unsafe { libc::pthread_getspecific(*key) }.is_null())
-}
-
-pub fn set_ignored(is_ignored_now: bool) -> bool {
-    let (was_ignored, mark) = (is_ignored(), std::ptr::without_provenance(is_ignored_now.into()));
-    // SAFETY: as above, and the mark is never followed.
-    IS_IGNORED.get().inspect(|key| _ = unsafe { libc::pthread_setspecific(**key, mark) });
-    was_ignored
+    !is_watching() || upwell_interpose::is_claimed()
 }
 
 /// Runs just ahead of the function itself. It leaves `errno` alone.

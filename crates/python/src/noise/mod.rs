@@ -7,6 +7,7 @@ mod draws;
 mod filter;
 mod former_pids;
 pub mod guard;
+mod net;
 mod pipes;
 mod reads;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
@@ -92,7 +93,7 @@ pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
 }
 
 fn is_noted() -> bool {
-    if draws::take() | writes::take_update() {
+    if draws::take() | writes::take_update() | net::take() {
         IS_NOTED.store(true, Relaxed);
     }
     IS_NOTED.load(Relaxed)
@@ -109,9 +110,38 @@ impl Noise {
     }
 
     #[staticmethod]
+    fn prepare_net(installed: Vec<OsString>) -> std::io::Result<()> {
+        net::prepare(&installed)
+    }
+
+    #[staticmethod]
+    fn start_net(is_heeded: bool) {
+        net::start(is_heeded);
+    }
+
+    #[staticmethod]
+    fn has_net() -> bool {
+        upwell_interpose::is_up()
+    }
+
+    #[staticmethod]
+    fn count() -> u64 {
+        upwell_interpose::count()
+    }
+
+    #[staticmethod]
+    fn cause() -> Option<String> {
+        upwell_interpose::cause().map(|cause| cause.to_string())
+    }
+
+    #[staticmethod]
     fn begin_filter(_is_wanted: bool) {
         #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
-        filter::begin(_is_wanted);
+        if upwell_interpose::is_up() {
+            upwell_client::footprint::note_unrecorded(); // A thread can have only one dispatch.
+        } else {
+            filter::begin(_is_wanted);
+        }
     }
 
     #[staticmethod]
@@ -142,7 +172,7 @@ impl Noise {
 
     #[staticmethod]
     fn set_ignored(is_ignored: bool) -> bool {
-        draws::set_ignored(is_ignored)
+        upwell_interpose::set_claimed(is_ignored)
     }
 
     #[staticmethod]

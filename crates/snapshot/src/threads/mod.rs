@@ -11,6 +11,7 @@ mod waits;
 use std::cell::UnsafeCell;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{io, iter, mem, ptr, thread};
@@ -42,6 +43,9 @@ const CLOSED: *mut Parked = ptr::dangling_mut();
 static PARKED: AtomicPtr<Parked> = AtomicPtr::new(CLOSED);
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
 
+/// Each thread of a restored process calls it before it goes on, with signals blocked. It may take no lock.
+pub static ON_RESTORED_THREAD: OnceLock<fn()> = OnceLock::new();
+
 const STOPPED: u32 = 0;
 const RESTARTED: u32 = 1;
 const RELEASED: u32 = 2;
@@ -71,6 +75,7 @@ impl Parked {
         (handover != 0).then(|| {
             // SAFETY: this is the thread that has taken the place of the one that read it.
             or_die(unsafe { self.registration.apply() });
+            ON_RESTORED_THREAD.get().inspect(|hook| hook());
             handover
         })
     }
@@ -214,7 +219,9 @@ impl<'a> Stopped<'a> {
             }
             GLIBC_HANDLER.store(theirs.handler, SeqCst);
             let flags = (theirs.flags | libc::SA_RESTART as usize) & !(libc::SA_ONSTACK as usize);
-            let ours = SignalAction { handler: handle_signal as *const () as usize, flags, mask: u64::MAX, ..theirs };
+            // The kernel ends a process that has SIGSYS blocked as one of its calls is caught, such as the return.
+            let mask = !(1 << (libc::SIGSYS - 1));
+            let ours = SignalAction { handler: handle_signal as *const () as usize, flags, mask, ..theirs };
             // SAFETY: the handler takes no lock, and returns through glibc's restorer.
             unsafe { ours.install(STOP_SIGNAL) };
             self.glibc_action = Some(theirs);

@@ -1,0 +1,44 @@
+//! What the engine may have called around a system call.
+//!
+//! A hook runs on the calling thread, which may hold any lock: the interpreter's, the loader's, or that of `malloc`. So
+//! it takes none of them, and uses no `thread_local!`, whose first use allocates. It has a stack of its own, may sleep
+//! on a futex, and may be stopped for an image. Other signals wait for it, and its own system calls are not caught.
+
+use std::sync::OnceLock;
+
+use crate::Syscall;
+
+pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
+pub(crate) static BEFORE_OUTSIDE_CHANGE: OnceLock<fn()> = OnceLock::new();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It is made, and is not noted.
+    Accounted,
+    /// It is made, and is noted unless it is claimed or harmless.
+    Unknown,
+    /// It is not made, nor noted. This is its result, or an error's number below zero.
+    Answer(i64),
+}
+
+/// Is shown each call that names a path or a descriptor, or makes one, even if it is claimed.
+pub trait Observer: Sync {
+    fn before(&self, call: &Syscall) -> Verdict;
+
+    /// Whether `after` is to be called, which costs a second trap. It never is for a call that was answered.
+    fn wants_result(&self, _call: &Syscall) -> bool {
+        true
+    }
+
+    fn after(&self, call: &Syscall, result: i64);
+}
+
+/// A process has one, for life.
+pub fn set_observer(observer: &'static dyn Observer) {
+    OBSERVER.get_or_init(|| observer);
+}
+
+/// It is called ahead of each call that is about to be noted, if another process might notice that.
+pub fn set_before_outside_change(hook: fn()) {
+    BEFORE_OUTSIDE_CHANGE.get_or_init(|| hook);
+}

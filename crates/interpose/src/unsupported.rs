@@ -1,0 +1,63 @@
+//! For a platform that has no net. Threads can still be claimed, since the engine's other hooks ask.
+
+use std::cell::Cell;
+use std::ffi::c_long;
+use std::io;
+
+use crate::{Effect, Syscall};
+
+const OBSTACLE: &str = "it needs x86-64 and glibc";
+
+thread_local! {
+    static IS_CLAIMED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn obstacle() -> Option<&'static str> {
+    Some(OBSTACLE)
+}
+
+pub fn prepare(_interpreter: usize, _installed: &[&[u8]]) -> io::Result<()> {
+    Err(io::Error::new(io::ErrorKind::Unsupported, OBSTACLE))
+}
+
+pub fn is_up() -> bool {
+    false
+}
+
+pub fn start() {}
+
+pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
+
+pub fn arm() {}
+
+pub fn disarm() {}
+
+pub fn is_claimed() -> bool {
+    IS_CLAIMED.get()
+}
+
+pub fn set_claimed(is_claimed: bool) -> bool {
+    IS_CLAIMED.replace(is_claimed)
+}
+
+pub fn read_memory(_address: usize, _out: &mut [u8]) -> usize {
+    0
+}
+
+pub fn name_of(_number: c_long) -> Option<&'static str> {
+    None
+}
+
+impl Syscall {
+    pub fn effect(&self) -> Effect {
+        Effect::Change
+    }
+
+    /// # Safety
+    /// None is ever caught here.
+    pub unsafe fn perform(&self) -> i64 {
+        -i64::from(libc::ENOSYS)
+    }
+}

@@ -1,0 +1,95 @@
+//! The net for x86-64 with glibc.
+
+mod descriptors;
+mod engine;
+mod libraries;
+mod paths;
+mod side_stack;
+mod signals;
+mod stubs;
+mod sys;
+mod table;
+mod thread;
+mod threads;
+mod trap;
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+pub use self::sys::read_memory;
+pub use self::table::name_of;
+use self::thread::Thread;
+
+static IS_PREPARED: AtomicBool = AtomicBool::new(false);
+static IS_UP: AtomicBool = AtomicBool::new(false);
+
+/// Why no process on this machine could have a net. Call it only from a thread that has none.
+pub fn obstacle() -> Option<&'static str> {
+    (!stubs::dispatch_off()).then_some("the kernel refuses syscall user dispatch, which Linux has had since 5.11")
+}
+
+/// Does what forks of this process can share. It must have one thread, and have rebound none of the C library's names.
+///
+/// `interpreter` is any address in the code whose threads the engine follows by other means. `installed` are folders
+/// that every attempt finds the same, beyond the system's own.
+pub fn prepare(interpreter: usize, installed: &[&[u8]]) -> io::Result<()> {
+    if let Some(obstacle) = obstacle() {
+        return Err(io::Error::new(io::ErrorKind::Unsupported, obstacle));
+    }
+    libraries::find(interpreter)?;
+    engine::exempt_imports()?;
+    stubs::map_gadget()?;
+    paths::set_folders(installed);
+    // SAFETY: the handler makes only system calls.
+    unsafe { libc::pthread_atfork(None, None, Some(leave_in_child)) };
+    IS_PREPARED.store(true, SeqCst);
+    Ok(())
+}
+
+/// Catches the calls of this thread and of all that it starts, if the process has been prepared.
+pub fn start() {
+    if IS_PREPARED.load(SeqCst) && !IS_UP.swap(true, SeqCst) {
+        descriptors::adopt_standard_streams();
+        signals::adopt_actions();
+        Thread::current().begin(false, false);
+        arm();
+    }
+}
+
+pub fn is_up() -> bool {
+    IS_UP.load(SeqCst)
+}
+
+/// For each thread of a restored process, and for one whose restore has failed. It takes no lock.
+pub fn arm() {
+    if is_up() && Thread::current().is_caught.get() && !stubs::dispatch_on() {
+        threads::escape(0);
+    }
+}
+
+/// For a thread that is about to turn into an image, which takes away its selector and the handler.
+pub fn disarm() {
+    stubs::dispatch_off();
+}
+
+/// None of the calls that `work` makes is caught, so it may block SIGSYS. It must start no thread of the program's.
+pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
+    Thread::current().exempt(work)
+}
+
+pub fn is_claimed() -> bool {
+    Thread::current().is_claimed.get()
+}
+
+/// While a thread is claimed, none of its calls is noted. Returns whether it was before.
+pub fn set_claimed(is_claimed: bool) -> bool {
+    Thread::current().is_claimed.replace(is_claimed)
+}
+
+/// The kernel catches no call of a child, so it is left with the signal actions that the program has set.
+extern "C" fn leave_in_child() {
+    if IS_UP.swap(false, SeqCst) {
+        Thread::current().leave();
+        signals::give_back_actions();
+    }
+}

@@ -1,0 +1,100 @@
+//! Follows threads from their start, and notes that a native library's has run.
+//!
+//! Nothing records what such a *foreign* thread computes, or when. It counts as running from the end of one wait to the
+//! beginning of the next, so a pool that has no work is never noted.
+
+use std::ffi::c_int;
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::sys::read_words;
+use super::thread::Thread;
+use super::{descriptors, libraries, stubs};
+use crate::Syscall;
+use crate::report::{self, HAS_ESCAPED, RUNNING_THREADS, THREAD_ESCAPED, THREAD_RAN};
+
+/// glibc keeps the function that a thread begins with in this much of its control block.
+const CONTROL_BLOCK_WORDS: usize = 256;
+
+/// For a call that starts a thread or a process.
+pub struct Start {
+    flags: usize,
+    thread_pointer: usize,
+}
+
+impl Start {
+    pub fn of(call: &Syscall) -> Option<Self> {
+        let (flags, thread_pointer) = match call.number {
+            libc::SYS_fork => (0, 0),
+            libc::SYS_vfork => ((libc::CLONE_VM | libc::CLONE_VFORK) as usize, 0),
+            libc::SYS_clone => (call.arguments[0], call.arguments[4]),
+            libc::SYS_clone3 => read_words(call.arguments[0]).map(|it: [usize; 8]| (it[0], it[7]))?,
+            _ => return None,
+        };
+        Some(Start { flags, thread_pointer })
+    }
+
+    fn has(&self, flag: c_int) -> bool {
+        self.flags & flag as usize != 0
+    }
+
+    pub fn is_thread(&self) -> bool {
+        self.has(libc::CLONE_THREAD)
+    }
+
+    /// Where to make the call. `None` if that cannot be done under the net.
+    pub fn stub(&self, call: &Syscall, stack: usize) -> Option<usize> {
+        if self.is_thread() && self.has_control_block() {
+            let is_foreign = !self.begins_in_known_code();
+            // One that a library starts as it is loaded, or for a stand-in, is on its way to wait for work.
+            let is_running = is_foreign && !call.is_claimed;
+            if is_running {
+                report::note_at(THREAD_RAN, call.caller, stack);
+            }
+            // SAFETY: the thread has yet to start.
+            unsafe { Thread::at(self.thread_pointer) }.begin(is_foreign, is_running);
+            return stubs::for_new_thread(call.caller);
+        }
+        descriptors::share_all();
+        if self.has(libc::CLONE_VM) && !self.has(libc::CLONE_VFORK) {
+            escape(stack);
+        }
+        stubs::for_new_process(call.caller)
+    }
+
+    /// One of glibc's, which has its own address twice.
+    fn has_control_block(&self) -> bool {
+        let is_own = |[first, _, third]: [usize; 3]| first == self.thread_pointer && third == first;
+        self.has(libc::CLONE_SETTLS) && read_words(self.thread_pointer).is_some_and(is_own)
+    }
+
+    fn begins_in_known_code(&self) -> bool {
+        let libraries = libraries::get();
+        (0..CONTROL_BLOCK_WORDS).any(|index| {
+            // SAFETY: glibc's control block is larger than that.
+            let word = unsafe { std::ptr::with_exposed_provenance::<usize>(self.thread_pointer).add(index).read() };
+            libraries.interpreter.code.contains(&word) || libraries.engine.code.contains(&word)
+        })
+    }
+}
+
+/// Something shares this process's memory whose calls cannot be caught.
+pub fn escape(stack: usize) {
+    HAS_ESCAPED.store(true, SeqCst);
+    report::note_at(THREAD_ESCAPED, 0, stack);
+}
+
+/// The thread is about to wait, or to end.
+pub fn handle_rest(thread: &Thread, stack: usize) {
+    if thread.is_running.replace(false) {
+        report::note_at(THREAD_RAN, 0, stack);
+        RUNNING_THREADS.fetch_sub(1, SeqCst);
+    }
+}
+
+/// Its wait has ended.
+pub fn handle_wake(thread: &Thread, stack: usize) {
+    if !thread.is_running.replace(true) {
+        RUNNING_THREADS.fetch_add(1, SeqCst);
+        report::note_at(THREAD_RAN, 0, stack);
+    }
+}

@@ -1,0 +1,138 @@
+//! The handler of SIGSYS. It decides what becomes of a call, and has the thread return to a stub that makes it.
+
+use std::ffi::{c_int, c_void};
+
+use libc::{REG_R8, REG_R9, REG_R10, REG_R11, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
+
+use super::stubs::{self, Duties, Frame, NOTE, OBSERVE, SET_DISPATCH, SYSCALL, WAKE};
+use super::thread::Thread;
+use super::threads::{self, Start};
+use super::{descriptors, side_stack, signals, table};
+use crate::hooks::{BEFORE_OUTSIDE_CHANGE, OBSERVER};
+use crate::{Effect, Syscall, Verdict, report};
+
+/// In a signal's details.
+const OF_DISPATCH: c_int = 2;
+const ARGUMENTS: [c_int; 6] = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9];
+
+enum Outcome {
+    Done(i64),
+    Stub(usize, Duties),
+    /// The thread leaves the net, and makes the call again where it was.
+    Escape,
+}
+
+pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel gives the context.
+    let context = unsafe { &mut *context.cast::<libc::ucontext_t>() };
+    if info.si_code != OF_DISPATCH {
+        return signals::pass_on(signal, info, context);
+    }
+    let register = |name: c_int| context.uc_mcontext.gregs[name as usize];
+    let (next, stack, thread) = (register(REG_RIP) as usize, register(REG_RSP) as usize, Thread::current());
+    let call = Syscall {
+        number: (register(REG_RAX) as c_int).into(),
+        arguments: ARGUMENTS.map(|name| register(name) as usize),
+        caller: next,
+        is_claimed: thread.is_claimed.get(),
+    };
+    if let Some(frame) = stubs::frame_of(next, stack) {
+        return finish(&Syscall { number: frame.number, caller: frame.next, ..call }, frame, context);
+    }
+    let this = next - SYSCALL.len();
+    // SAFETY: the thread has just run an instruction of two bytes there. The other such one is `int 0x80`.
+    let is_native = unsafe { *std::ptr::with_exposed_provenance::<[u8; 2]>(this) } == SYSCALL;
+    let outcome = if is_native { begin(&call, stack, context) } else { Outcome::Escape };
+    let registers = &mut context.uc_mcontext.gregs;
+    match outcome {
+        Outcome::Done(result) => registers[REG_RAX as usize] = result,
+        Outcome::Stub(stub, duties) => {
+            registers[REG_RCX as usize] = next as i64;
+            registers[REG_R11 as usize] = duties as i64;
+            registers[REG_RIP as usize] = stub as i64;
+        }
+        Outcome::Escape => {
+            threads::escape(stack);
+            stubs::dispatch_off();
+            thread.leave();
+            registers[REG_RIP as usize] = this as i64;
+        }
+    }
+}
+
+fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcome {
+    let answer = match call.number {
+        libc::SYS_rt_sigreturn => {
+            signals::before_return(stack);
+            return Outcome::Stub(stubs::for_return_from_signal(), 0);
+        }
+        libc::SYS_rt_sigprocmask => signals::set_mask(call, context),
+        libc::SYS_rt_sigaction => signals::set_action(call),
+        libc::SYS_sigaltstack if !signals::leaves_room(call, context) => return Outcome::Escape,
+        libc::SYS_prctl if call.arguments[0] as u32 as usize == SET_DISPATCH => return Outcome::Escape,
+        _ => None,
+    };
+    if let Some(result) = answer {
+        return Outcome::Done(result);
+    }
+    let (start, thread) = (Start::of(call), Thread::current());
+    let effect = if start.as_ref().is_some_and(Start::is_thread) { Effect::Harmless } else { call.effect() };
+    let mut duties = match consult(call, effect, context) {
+        Ok(duties) => duties,
+        Err(result) => return Outcome::Done(result),
+    };
+    if duties & NOTE != 0 {
+        report::note_at(call.number, call.caller, stack);
+    }
+    if let Some(start) = start {
+        return start.stub(call, stack).map_or(Outcome::Escape, |stub| Outcome::Stub(stub, 0));
+    }
+    if thread.is_foreign.get() && !call.is_claimed && table::may_rest(call) {
+        threads::handle_rest(thread, stack);
+        duties |= WAKE;
+    }
+    Outcome::Stub(stubs::for_call(), duties)
+}
+
+/// Calls the hooks. The error is the call's result, if it is not to be made.
+fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result<Duties, i64> {
+    let is_suspect = effect != Effect::Harmless && !call.is_claimed;
+    let before_change = BEFORE_OUTSIDE_CHANGE.get().filter(|_| is_suspect && effect == Effect::Change);
+    let (names_file, if_unknown) = (table::names_file(call), if is_suspect { NOTE } else { 0 });
+    if !names_file && before_change.is_none() {
+        return Ok(if_unknown);
+    }
+    let ask = || {
+        let observer = OBSERVER.get().filter(|_| names_file);
+        let observed = observer.map_or(Verdict::Unknown, |observer| observer.before(call));
+        if let Verdict::Answer(result) = observed {
+            return Err(result);
+        }
+        let listener = observer.filter(|observer| observer.wants_result(call));
+        let duties = match (observed, descriptors::judge(call)) {
+            (_, Verdict::Answer(result)) => {
+                listener.inspect(|observer| observer.after(call, result));
+                return Err(result);
+            }
+            (Verdict::Unknown, Verdict::Unknown) => {
+                before_change.inspect(|hook| hook());
+                if_unknown
+            }
+            _ => 0,
+        };
+        Ok(duties | if listener.is_some() { OBSERVE } else { 0 })
+    };
+    side_stack::run(context, ask).unwrap_or(Err(-libc::ENOMEM as i64))
+}
+
+/// The call has returned to its stub.
+fn finish(call: &Syscall, frame: &Frame, context: &libc::ucontext_t) {
+    if frame.duties & WAKE != 0 && frame.result != -libc::EINTR as i64 {
+        threads::handle_wake(Thread::current(), std::ptr::from_ref(frame).addr());
+    }
+    if let Some(observer) = OBSERVER.get().filter(|_| frame.duties & OBSERVE != 0)
+        && side_stack::run(context, || observer.after(call, frame.result)).is_none()
+    {
+        report::note(call);
+    }
+}

@@ -1,0 +1,134 @@
+// What a library might do. No call that matters goes through a function that a hook on the C library could see.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+long raw(long number, long a, long b, long c) {
+    asm volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory");
+    return number;
+}
+
+long draw(void) {
+    long drawn;
+    raw(SYS_getrandom, (long)&drawn, sizeof drawn, 0);
+    return drawn;
+}
+
+// The kernel keeps all that these compare.
+int keeps_registers(void) {
+    long number = SYS_access, vector;
+    char carry;
+    asm volatile("movq %[mark], %%xmm5; stc; syscall; setc %[carry]; movq %%xmm5, %[vector]"
+                 : "+a"(number), [carry] "=&q"(carry), [vector] "=&r"(vector)
+                 : [mark] "r"(42L), "D"("/nowhere"), "S"(0L)
+                 : "rcx", "r11", "xmm5", "memory");
+    return carry && vector == 42 && number == -ENOENT;
+}
+
+static sem_t work, done;
+static volatile long total;
+
+static void *serve(void *unused) {
+    for (;; total++) {
+        sem_post(&done);
+        while (sem_wait(&work)) {}
+    }
+}
+
+static void *spin(void *unused) {
+    for (;;) total++;
+}
+
+static void *draw_when_told(void *unused) {
+    while (!total) {}
+    total = draw() | 2;
+    for (;;) {}
+}
+
+static void start(void *(*body)(void *)) {
+    pthread_t thread;
+    pthread_create(&thread, 0, body, 0);
+}
+
+void start_pool(void) { sem_init(&work, 0, 0), sem_init(&done, 0, 0), start(serve), sem_wait(&done); }
+void start_spinner(void) { start(spin); }
+void start_drawer(void) { start(draw_when_told); }
+
+long use_pool(void) {
+    sem_post(&work);
+    while (sem_wait(&done)) {}
+    return total;
+}
+
+void tell_drawer(void) {
+    for (total = 1; total == 1;) {}
+}
+
+static void handle(int signal) { total = draw() | 1; }
+
+// Both the handler's mask and that of the wait have SIGSYS.
+int handles_signal_with_all_blocked(void) {
+    struct sigaction action = {.sa_handler = handle}, seen;
+    sigset_t all, before;
+    sigfillset(&action.sa_mask), sigfillset(&all);
+    sigaction(SIGUSR1, &action, 0), sigaction(SIGUSR1, 0, &seen);
+    sigprocmask(SIG_SETMASK, &all, &before);
+    total = 0;
+    raise(SIGUSR1);
+    sigdelset(&all, SIGUSR1), sigsuspend(&all);
+    sigprocmask(SIG_SETMASK, &before, 0);
+    return total && seen.sa_handler == handle && sigismember(&seen.sa_mask, SIGSYS);
+}
+
+static void note_cleanup(void *unused) { total = 1; }
+
+static void *sleep_for_ever(void *unused) {
+    pthread_cleanup_push(note_cleanup, 0);
+    sem_post(&done);
+    for (;;) pause();
+    pthread_cleanup_pop(0);
+}
+
+int cancels_thread(void) {
+    pthread_t thread;
+    void *result;
+    total = 0;
+    sem_init(&done, 0, 0);
+    pthread_create(&thread, 0, sleep_for_ever, 0);
+    sem_wait(&done), usleep(20000);
+    pthread_cancel(thread), pthread_join(thread, &result);
+    return total && result == PTHREAD_CANCELED;
+}
+
+static void look_for_file(void) { total = raw(SYS_access, (long)"/nowhere", 0, 0); }
+
+// As Go does: a stack too small for a signal's frame, and another for signals. What lies below it must stay as it is.
+int calls_from_tiny_stack(void) {
+    static char memory[64 << 10], for_signals[32 << 10];
+    enum { STACK_BYTES = 1024 };
+    ucontext_t here, there;
+    sigaltstack(&(stack_t){.ss_sp = for_signals, .ss_size = sizeof for_signals}, 0);
+    look_for_file();
+    getcontext(&there);
+    there.uc_stack = (stack_t){.ss_sp = memory + sizeof memory - STACK_BYTES, .ss_size = STACK_BYTES};
+    there.uc_link = &here;
+    makecontext(&there, look_for_file, 0);
+    swapcontext(&here, &there);
+    for (size_t at = 0; at < sizeof memory - STACK_BYTES; at++)
+        if (memory[at]) return 0;
+    stack_t now;
+    sigaltstack(0, &now);
+    return total == -ENOENT && now.ss_sp == for_signals;
+}
+
+int sets_smallest_signal_stack(void) {
+    static char for_signals[4096];
+    return sigaltstack(&(stack_t){.ss_sp = for_signals, .ss_size = sizeof for_signals}, 0);
+}
