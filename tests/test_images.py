@@ -85,3 +85,40 @@ def test_a_process_that_has_opened_a_gpu_is_declined_at_once(tmp_path):
     own_devices = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount -t tmpfs none /dev && exec "$@"', "sh"]
     said = run(program, *own_devices, folder=tmp_path)
     assert said == "it uses a GPU (/dev/nvidia0), whose state is outside the process False\n"
+
+
+@pytest.mark.parametrize("compares_all", [False, True])
+def test_an_event_loop_and_busy_threads_go_on_from_the_last_of_many_cuts(compares_all, tmp_path):
+    program = f"""
+        import asyncio, itertools, threading
+
+        def count():
+            for number in itertools.count():
+                squares[number % 1000] = number, number**2
+
+        async def tick():
+            while True:
+                ticks.append(await asyncio.sleep(0.001, asyncio.get_running_loop()))
+                has_ticked.set()
+
+        squares, ticks, has_ticked, cutter = dict(), [], threading.Event(), Cutter(compares_all={compares_all})
+        with open("image", "wb") as out:
+            cutter.begin([capture_image(out.fileno()).wait().index])
+        for target, *arguments in (count,), (asyncio.run, tick()):
+            threading.Thread(target=target, args=arguments, daemon=True).start()
+        for turn in range(20):
+            has_ticked.clear()
+            assert has_ticked.wait(20)
+            if isinstance(outcome := cutter.cut(bytes([turn])), Resumed):
+                is_right = all(square == number**2 for number, square in list(squares.values()))
+                print(b"".join(outcome.attachments) == bytes(range(turn + 1)), is_right)
+            else:
+                with open(f"delta-{{turn}}", "wb") as out:
+                    out.write(cutter)
+        print(turn, flush=True)
+    """
+    assert run(program, folder=tmp_path) == "19\n"
+    for deltas in 10, 18:  # The second chain is partly that of the first restored process.
+        chain = f"[open(f'delta-{{turn}}', 'rb').read() for turn in range({deltas})]"
+        restore = f"restore_image([open('image', 'rb').read()], deltas={chain})"
+        assert run(restore, folder=tmp_path) == "True True\n19\n"

@@ -1005,19 +1005,54 @@ class Resumed:
 
     note: bytes
     fds: list[int]
+    attachments: list[bytes]
+    """Of each delta of the chain, in order."""
+
+@final
+class Delta:
+    """What a cut has written, and what that cost."""
+
+    size: int
+    has_new_needs: bool
+    pause_s: float
+    stopping_s: float
+    survey_s: float
+    pages_s: float
+    compared_pages: int
+    changed_pages: int
+
+@final
+class Cutter:
+    """Makes a chain of deltas that begins at an image of this process. Only one thread may use it at a time."""
+
+    has_base: bool
+    chain_bytes: int
+    requirements: bytes | None
+
+    def __new__(cls, *, compares_all: bool = False) -> Cutter: ...
+    def begin(self, indexes: Sequence[Buffer]) -> None:
+        """At the first of these images, however long ago that was captured. The rest are its `needs`."""
+
+    def cut(self, attachment: bytes = b"", **options: Any) -> Delta | Resumed:
+        """Finds what has changed since the last. It returns again in each process that is restored from that.
+
+        The options are those of `capture_image`. `unchanged_ranges` are `copy_ranges` that it need not read again.
+        """
+
+    def __buffer__(self, flags: int, /) -> memoryview:
+        """Its last delta, in memory that no cut holds. A view must be released before the next."""
+
+    def __release_buffer__(self, view: memoryview, /) -> None: ...
+    def end(self) -> None: ...
+
+def read_chain(base: Buffer, deltas: Sequence[Buffer]) -> tuple[bytes, list[bytes]]:
+    """The requirements of a chain, and its attachments."""
 
 def capture_image(
     out_fd: int,
     *,
     earlier: Sequence[Buffer] = (),
-    inherit_fds: Sequence[int] = (0, 1, 2),
-    leave_fds: Sequence[int] = (),
-    locked_fds: Sequence[int] = (),
-    updated_files: Sequence[str] = (),
-    copied_files: Sequence[str] = (),
-    leave_threads: Sequence[str] = (),
-    leave_mappings: Sequence[str] = (),
-    copy_ranges: Sequence[tuple[int, int]] = (),
+    **options: Any,
 ) -> ImageWriter | Resumed:
     """Starts writing an image of this process to an empty file. It returns again in each process restored from that.
 
@@ -1025,6 +1060,7 @@ def capture_image(
     any of `leave_threads` are gone. Mappings whose paths contain any of `leave_mappings` cannot be read, but for the
     `copy_ranges` (address and length), which must not change until the image is written. All else is as it was.
     The caller takes the locks of `locked_fds` again, and answers for what the mappings of `updated_files` then show.
+    If it `carries_sockets`, listeners are bound again and connections are reset.
     """
 
 def claim_file(path: str, *, is_mapped: bool = False, tenure: int | None = None) -> int:
@@ -1050,7 +1086,7 @@ def image_lacks(requirements: bytes, substitutes: Sequence[tuple[str, str]] = ()
 def keep_spare_libraries(requirements: bytes) -> None:
     """Copies the image's libraries, so that this machine can still restore it once they have been upgraded."""
 
-def try_image(images: Sequence[Buffer]) -> float:
+def try_image(images: Sequence[Buffer], deltas: Sequence[Buffer] = ()) -> float:
     """Restores the first image in a fork, which ends before its own code would run. Gives the CPU seconds taken."""
 
 def restore_image(
@@ -1058,5 +1094,6 @@ def restore_image(
     note: bytes = b"",
     pass_fds: Sequence[int] = (),
     substitutes: Sequence[tuple[str, str]] = (),
+    deltas: Sequence[Buffer] = (),
 ) -> NoReturn:
     """Turns this process, which must have one thread, into that of the first image. The rest are its `needs`."""

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::slice;
 
 use pyo3::buffer::PyUntypedBuffer;
-use pyo3::exceptions::{PyRuntimeError, PyValueError};
-use pyo3::types::PyBytes;
+use pyo3::exceptions::{PyRuntimeError, PyTypeError, PyValueError};
+use pyo3::types::{PyBytes, PyDict};
 use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use upwell_interpose::exempt;
@@ -16,62 +16,62 @@ use upwell_snapshot::{Captured, Declined, Index, Options, Refused, Requirements,
 pyo3::create_exception!(upwell._native, SnapshotDeclined, PyRuntimeError, "No image was made, for the reason given.");
 pyo3::create_exception!(upwell._native, ImageRefused, PyRuntimeError, "The image cannot be restored here.");
 
-fn declined(py: Python, why: Declined) -> PyErr {
+pub fn declined(py: Python, why: Declined) -> PyErr {
     let error = SnapshotDeclined::new_err(why.to_string());
     error.value(py).setattr("is_passing", matches!(why, Declined::Failed(_))).err().unwrap_or(error)
 }
 
-fn refused(why: Refused) -> PyErr {
+pub fn refused(why: Refused) -> PyErr {
     ImageRefused::new_err(why.to_string())
 }
 
-struct Buffers(Vec<PyUntypedBuffer>);
+pub struct Buffers(Vec<PyUntypedBuffer>);
 
 impl Buffers {
-    fn of(objects: &[Bound<PyAny>]) -> PyResult<Self> {
+    pub fn of(objects: &[Bound<PyAny>]) -> PyResult<Self> {
         let buffers = objects.iter().map(PyUntypedBuffer::get).collect::<PyResult<Vec<_>>>()?;
         let are_whole = buffers.iter().all(|buffer| buffer.is_c_contiguous() && !buffer.buf_ptr().is_null());
         are_whole.then_some(Buffers(buffers)).ok_or_else(|| PyValueError::new_err("an image must be contiguous"))
     }
 
-    fn slices(&self) -> Vec<&[u8]> {
+    pub fn slices(&self) -> Vec<&[u8]> {
         // SAFETY: each is contiguous, and stays where it is while it is exported. Callers do not write to images.
         self.0.iter().map(|it| unsafe { slice::from_raw_parts(it.buf_ptr().cast(), it.len_bytes()) }).collect()
     }
 }
 
+/// From the keywords of a capture or a cut.
+pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>> {
+    let mut options = Options { inherit_descriptors: vec![0, 1, 2], ..Options::default() };
+    let ranges = |pairs: Vec<(usize, usize)>| pairs.into_iter().map(|(start, bytes)| start..start + bytes).collect();
+    for (name, value) in keywords.into_iter().flatten() {
+        match name.extract()? {
+            "inherit_fds" => options.inherit_descriptors = value.extract()?,
+            "leave_fds" => options.leave_descriptors = value.extract()?,
+            "locked_fds" => options.locked_descriptors = value.extract()?,
+            "updated_files" => options.updated_files = value.extract()?,
+            "copied_files" => options.copied_files = value.extract()?,
+            "leave_threads" => options.leave_threads = value.extract()?,
+            "leave_mappings" => options.leave_mappings = value.extract()?,
+            "copy_ranges" => options.copy_ranges = ranges(value.extract()?),
+            "unchanged_ranges" => options.unchanged_ranges = ranges(value.extract()?),
+            "carries_sockets" => options.carries_sockets = value.extract()?,
+            other => return Err(PyTypeError::new_err(format!("images have no option {other}"))),
+        }
+    }
+    Ok(options)
+}
+
 #[pyfunction]
-#[pyo3(signature = (
-    out_fd, *, earlier = vec![], inherit_fds = vec![0, 1, 2], leave_fds = vec![], locked_fds = vec![],
-    updated_files = vec![], copied_files = vec![], leave_threads = vec![], leave_mappings = vec![],
-    copy_ranges = vec![],
-))]
-#[expect(clippy::too_many_arguments, reason = "they are keywords")]
+#[pyo3(signature = (out_fd, *, earlier = vec![], **options))]
 pub fn capture_image<'py>(
     py: Python<'py>,
     out_fd: u16,
     earlier: Vec<Bound<PyAny>>,
-    inherit_fds: Vec<RawFd>,
-    leave_fds: Vec<RawFd>,
-    locked_fds: Vec<RawFd>,
-    updated_files: Vec<PathBuf>,
-    copied_files: Vec<PathBuf>,
-    leave_threads: Vec<String>,
-    leave_mappings: Vec<String>,
-    copy_ranges: Vec<(usize, usize)>,
+    options: Option<&Bound<'py, PyDict>>,
 ) -> PyResult<Bound<'py, PyAny>> {
     let earlier = Buffers::of(&earlier)?;
-    let options = Options {
-        earlier: earlier.slices(),
-        inherit_descriptors: inherit_fds,
-        leave_descriptors: leave_fds,
-        locked_descriptors: locked_fds,
-        updated_files,
-        copied_files,
-        leave_threads,
-        leave_mappings,
-        copy_ranges: copy_ranges.into_iter().map(|(start, bytes)| start..start + bytes).collect(),
-    };
+    let options = Options { earlier: earlier.slices(), ..options_of(options)? };
     let process = std::process::id();
     // SAFETY: the caller keeps the file open for the call, and answers for what it leaves out.
     let captured = exempt(|| unsafe { upwell_snapshot::capture(BorrowedFd::borrow_raw(out_fd.into()), &options) });
@@ -80,11 +80,7 @@ pub fn capture_image<'py>(
             let (pause_s, descriptor) = (writer.pause().as_secs_f64(), writer.descriptor());
             Ok(Bound::new(py, ImageWriter { writer: Some(writer), pause_s, descriptor })?.into_any())
         }
-        Captured::Resumed(resumed) => {
-            keep_event_loops_running(py, process);
-            let fds = resumed.descriptors.into_iter().map(IntoRawFd::into_raw_fd).collect();
-            Ok(Bound::new(py, Resumed { note: PyBytes::new(py, &resumed.note).unbind(), fds })?.into_any())
-        }
+        Captured::Resumed(resumed) => Ok(Bound::new(py, Resumed::of(py, resumed, process))?.into_any()),
     }
 }
 
@@ -184,6 +180,15 @@ impl Written {
 pub struct Resumed {
     note: Py<PyBytes>,
     fds: Vec<RawFd>,
+    attachments: Vec<Vec<u8>>,
+}
+
+impl Resumed {
+    pub fn of(py: Python, resumed: upwell_snapshot::Resumed, old_process: u32) -> Self {
+        keep_event_loops_running(py, old_process);
+        let fds = resumed.descriptors.into_iter().map(IntoRawFd::into_raw_fd).collect();
+        Resumed { note: PyBytes::new(py, &resumed.note).unbind(), fds, attachments: resumed.attachments }
+    }
 }
 
 #[pyfunction]
@@ -219,29 +224,38 @@ pub fn keep_spare_libraries(py: Python, requirements: &[u8]) -> PyResult<()> {
 }
 
 #[pyfunction]
-pub fn try_image(py: Python, images: Vec<Bound<PyAny>>) -> PyResult<f64> {
-    let buffers = Buffers::of(&images)?;
-    let images = buffers.slices();
+#[pyo3(signature = (images, deltas = vec![]))]
+pub fn try_image(py: Python, images: Vec<Bound<PyAny>>, deltas: Vec<Bound<PyAny>>) -> PyResult<f64> {
+    let (images, deltas) = (Buffers::of(&images)?, Buffers::of(&deltas)?);
     // SAFETY: images come from the cluster, as the code that a worker runs does.
-    let trial = exempt(|| unsafe { upwell_snapshot::try_restore(&images) }).map_err(refused)?;
+    let trial =
+        exempt(|| unsafe { upwell_snapshot::try_restore(&images.slices(), &deltas.slices()) }).map_err(refused)?;
     // Only now may other threads go on. One that had closed a locked file could not have opened it again.
     py.detach(|| trial.wait()).map(|cpu| cpu.as_secs_f64()).map_err(refused)
 }
 
 #[pyfunction]
-#[pyo3(signature = (images, note = &[][..], pass_fds = vec![], substitutes = vec![]))]
+#[pyo3(signature = (images, note = &[][..], pass_fds = vec![], substitutes = vec![], deltas = vec![]))]
 pub fn restore_image(
     images: Vec<Bound<PyAny>>,
     note: &[u8],
     pass_fds: Vec<u16>,
     substitutes: Vec<(PathBuf, PathBuf)>,
+    deltas: Vec<Bound<PyAny>>,
 ) -> PyResult<()> {
     let pass: Vec<RawFd> = pass_fds.into_iter().map(RawFd::from).collect();
-    let (buffers, folder) = (Buffers::of(&images)?, folder_of_spares());
+    let (images, deltas, folder) = (Buffers::of(&images)?, Buffers::of(&deltas)?, folder_of_spares());
     upwell_interpose::disarm();
     // SAFETY: as for `try_image`.
     let Err(why) = unsafe {
-        upwell_snapshot::restore(&buffers.slices(), folder.as_deref().map(Spares), &substitutes, note, &pass)
+        upwell_snapshot::restore(
+            &images.slices(),
+            &deltas.slices(),
+            folder.as_deref().map(Spares),
+            &substitutes,
+            note,
+            &pass,
+        )
     };
     upwell_interpose::arm();
     Err(refused(why))

@@ -4,6 +4,7 @@ mod batch;
 mod caller;
 mod capturer;
 mod claims;
+mod cuts;
 mod host;
 mod images;
 mod inputs;
@@ -28,7 +29,7 @@ use pyo3::prelude::*;
 
 // A task costs dozens of small allocations, on which the system's allocator spent a seventh of the time.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: upwell_snapshot::Allocator<mimalloc::MiMalloc> = upwell_snapshot::Allocator(mimalloc::MiMalloc);
 
 // The open session is found through a global that only the interpreter's lock keeps a fork away from.
 #[pymodule(gil_used = true)]
@@ -44,6 +45,7 @@ mod _native {
         caller::Caller,
         capturer::{Capturer, Holdings},
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
+        cuts::{Cutter, Delta, read_chain},
         host::{SessionLost, ShardQuarantinedError},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{

@@ -5,27 +5,36 @@
 //! [`restore`] replaces the calling process's memory with an image's, and there `capture` returns a second time. What
 //! cannot be brought back exactly is [`Declined`] by name, and an image that does not fit a machine is [`Refused`].
 //!
+//! A [`Cutter`] goes on from an image with a chain of small deltas, at the end of which a process is restored alike.
+//!
 //! | Module | What it does |
 //! |---|---|
-//! | `capture` | The pause, and the child that writes |
+//! | `pause` | The moment at which memory is copied, and to which a restored process comes back |
+//! | `capture` | The child that writes an image |
+//! | `cut` | Finds what has changed since the last cut |
 //! | `restore` | Builds the new address space beside the old, and switches to it |
-//! | `image` | The format: content-addressed pages, and what a machine needs |
+//! | `image` | The format: content-addressed pages, deltas, and what a machine needs |
 //! | `threads`, `process`, `descriptors` | What the kernel keeps outside memory, and how it is made again |
 //! | `arch` | The only code that knows the processor |
 
 mod arch;
 mod capture;
+mod cut;
 mod descriptors;
 mod error;
 mod image;
 mod maps;
+mod pause;
 mod process;
 mod restore;
 mod sys;
 mod threads;
 
 pub use capture::{Captured, Options, Resumed, Writer, Written, capture};
+pub use cut::arena::Allocator;
+pub use cut::watch::Tracking;
+pub use cut::{Cut, Cutter, Delta, Figures};
 pub use error::{Declined, Refused};
-pub use image::{ImageId, Index, Requirements, Spares};
+pub use image::{Chain, ImageId, Index, Requirements, Spares};
 pub use restore::{Trial, restore, try_restore};
 pub use threads::ON_RESTORED_THREAD;

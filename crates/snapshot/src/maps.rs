@@ -8,6 +8,8 @@ use std::{fs, io, str};
 
 use rustix::mm::ProtFlags;
 
+use crate::cut::arena;
+
 const OWN_PAGES: [&[u8]; 4] = [b"Anonymous:", b"Swap:", b"Private_Hugetlb:", b"Shared_Hugetlb:"];
 
 /// One line of the list, with what `smaps` adds to it.
@@ -55,10 +57,18 @@ impl Mapping {
     pub fn has_flag(&self, flag: &str) -> bool {
         self.flags.split(' ').any(|other| other == flag)
     }
+
+    pub fn inherit_flags(&mut self, earlier: &Mapping) {
+        self.flags.clone_from(&earlier.flags);
+    }
 }
 
 pub fn own() -> io::Result<Vec<Mapping>> {
     parse(&fs::read("/proc/thread-self/maps")?)
+}
+
+pub fn vdso(mappings: &[Mapping]) -> Range<usize> {
+    mappings.iter().find(|mapping| mapping.is_vdso()).map_or(0..0, |vdso| vdso.range.clone())
 }
 
 pub fn parse(text: &[u8]) -> io::Result<Vec<Mapping>> {
@@ -75,8 +85,8 @@ pub fn parse(text: &[u8]) -> io::Result<Vec<Mapping>> {
             }
         }
     }
-    // That one is at the same place in every process, and cannot be touched.
-    mappings.retain(|mapping| mapping.name != b"[vsyscall]");
+    // The first is at the same place in every process, and cannot be touched.
+    mappings.retain(|mapping| mapping.name != b"[vsyscall]" && !arena::ADDRESSES.contains(&mapping.range.start));
     Ok(mappings)
 }
 

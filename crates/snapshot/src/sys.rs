@@ -9,6 +9,8 @@ use std::{io, ptr, str};
 use rustix::fs::{Mode, OFlags, RawDir, open};
 
 pub const PAGE_BYTES: usize = 4096;
+/// All signals but `SIGSYS`. A thread whose system calls are trapped is killed if it makes one with that blocked.
+pub const BLOCKED_IN_PAUSE: u64 = !(1 << (libc::SIGSYS - 1));
 
 /// # Safety
 /// The call must be sound with these arguments. Those that are not given are zero.
@@ -46,6 +48,32 @@ pub unsafe fn fork_unseen() -> io::Result<Option<libc::pid_t>> {
     unsafe { syscall(libc::SYS_clone, []) }.map(|pid| (pid != 0).then_some(pid as libc::pid_t))
 }
 
+/// Runs `work` on `stack`, in a child that shares this thread's memory and locals but has copies of its descriptors.
+/// If that crashes, this only returns early.
+///
+/// # Safety
+/// Signals must be blocked, and the stack must be large enough.
+pub unsafe fn run_with_own_descriptors(stack: &mut [MaybeUninit<u8>], work: &mut dyn FnMut()) -> io::Result<()> {
+    type Start<'a> = (rustix::process::Pid, &'a mut dyn FnMut());
+    extern "C" fn run(start: *mut std::ffi::c_void) -> i32 {
+        // SAFETY: it is the argument below, whose owner waits.
+        let (parent, work) = unsafe { &mut *start.cast::<Start>() };
+        die_with(*parent);
+        _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
+        0
+    }
+    let mut start: Start = (rustix::process::getpid(), work);
+    let top = stack.as_mut_ptr_range().end.cast();
+    // SAFETY: this thread does not run until the child has ended, so they never use their locals at once.
+    match unsafe { libc::clone(run, top, libc::CLONE_VM | libc::CLONE_VFORK, (&raw mut start).cast()) } {
+        -1 => Err(io::Error::last_os_error()),
+        child => {
+            _ = reap(child);
+            Ok(())
+        }
+    }
+}
+
 /// Waits for a child to end. Gives its status, and the processor time that it and its own children took.
 pub fn reap(child: libc::pid_t) -> io::Result<(i32, Duration)> {
     let (mut status, mut usage) = (0, MaybeUninit::<libc::rusage>::zeroed());
@@ -73,6 +101,14 @@ pub fn set_signal_mask(mask: u64) -> u64 {
     // SAFETY: both sets are of the size given.
     _ = unsafe { syscall(libc::SYS_rt_sigprocmask, [how, address(&mask), address_mut(&mut before), 8]) };
     before
+}
+
+/// Those for this thread or its process that are blocked and waiting.
+pub fn pending_signals() -> u64 {
+    let mut pending = 0_u64;
+    // SAFETY: the set is of the size given.
+    _ = unsafe { syscall(libc::SYS_rt_sigpending, [address_mut(&mut pending), 8]) };
+    pending
 }
 
 /// Visits the entries of a folder of `/proc` that are named by numbers, and tells each visit the folder's descriptor.

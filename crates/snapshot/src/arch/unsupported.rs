@@ -38,6 +38,10 @@ never_called! {
     fn set_thread_pointer(usize) -> Call;
     fn interruption(&libc::ucontext_t) -> Interruption;
     fn restart_call(&mut libc::ucontext_t, c_long) -> ();
+    fn cut_call_short(&mut libc::ucontext_t) -> ();
+    fn call_arguments(&libc::ucontext_t) -> [usize; 6];
+    fn end_of_call_at(usize) -> Option<usize>;
+    fn follows_call(usize) -> bool;
     fn near_jump(usize, usize) -> Vec<u8>;
     fn far_jump(usize) -> Vec<u8>;
     fn call_stub(c_long) -> Vec<u8>;

@@ -12,7 +12,7 @@ pub const RSEQ_SIGNATURE: usize = 0x5305_3053;
 /// Calls that wait for descriptors for a number of milliseconds, and which argument that is.
 pub const POLLS: &[(c_long, usize)] = &[(libc::SYS_poll, 2), (libc::SYS_epoll_wait, 3), (libc::SYS_epoll_pwait, 3)];
 /// Calls that count their own timeouts down.
-pub const SELECTS: &[c_long] = &[libc::SYS_select, libc::SYS_pselect6];
+pub const SELECTS: &[c_long] = &[libc::SYS_select, libc::SYS_pselect6, libc::SYS_ppoll];
 
 const ARCH_SET_FS: usize = 0x1002;
 const ARCH_GET_XCOMP_PERM: usize = 0x1022;
@@ -145,6 +145,31 @@ pub fn interruption(frame: &libc::ucontext_t) -> Interruption {
 pub fn restart_call(frame: &mut libc::ucontext_t, number: c_long) {
     frame.uc_mcontext.gregs[libc::REG_RIP as usize] -= SYSCALL_INSTRUCTION_BYTES;
     frame.uc_mcontext.gregs[libc::REG_RAX as usize] = number;
+}
+
+/// Undoes that, if the thread is about to make a system call.
+pub fn cut_call_short(frame: &mut libc::ucontext_t) {
+    if let Some(after) = end_of_call_at(interruption(frame).instruction) {
+        frame.uc_mcontext.gregs[libc::REG_RIP as usize] = after as i64;
+        frame.uc_mcontext.gregs[libc::REG_RAX as usize] = -libc::EINTR as i64;
+    }
+}
+
+pub fn call_arguments(frame: &libc::ucontext_t) -> [usize; 6] {
+    let names = [libc::REG_RDI, libc::REG_RSI, libc::REG_RDX, libc::REG_R10, libc::REG_R8, libc::REG_R9];
+    names.map(|name| frame.uc_mcontext.gregs[name as usize] as usize)
+}
+
+/// If the instruction at which a thread was interrupted is a system call, the address of the next.
+pub fn end_of_call_at(instruction: usize) -> Option<usize> {
+    let code = std::ptr::with_exposed_provenance::<u8>(instruction);
+    // SAFETY: a thread is about to run it, and an instruction that begins so has a second byte.
+    unsafe { (code.read() == 0x0f && code.add(1).read() == 0x05).then_some(instruction + 2) }
+}
+
+/// Whether a system call comes just before the instruction at which a thread was interrupted, on the same page.
+pub fn follows_call(instruction: usize) -> bool {
+    instruction % PAGE_BYTES >= 2 && end_of_call_at(instruction - 2).is_some()
 }
 
 /// Short enough to be written over the start of any function.

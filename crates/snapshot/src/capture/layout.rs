@@ -6,7 +6,7 @@ use std::ptr;
 
 use rustix::mm::ProtFlags;
 
-use crate::image::{FileCatalog, Region, is_stand_in};
+use crate::image::{FileCatalog, FileId, Region, is_stand_in};
 use crate::maps::Mapping;
 use crate::sys::PAGE_BYTES;
 use crate::{Declined, Options};
@@ -113,10 +113,11 @@ pub fn plan(
                 regions.push((region(whole.range, ProtFlags::READ | ProtFlags::EXEC), Contents::Nothing))
             }
             Treatment::File => {
-                let file = Some((files.add_mapped(mapping.path())?, mapping.offset));
-                if is_replaced(mapping) {
-                    return Err(Declined::Failed(format!("{} was replaced meanwhile", mapping.name())));
-                }
+                let file = match files.add_known_library(mapping.path(), mapping.device, mapping.inode) {
+                    Some(library) => library,
+                    None => add_mapped(mapping, files)?,
+                };
+                let file = Some((file, mapping.offset));
                 regions.push((Region { is_shared: mapping.is_shared, file, ..whole }, written));
             }
             Treatment::Updated => {
@@ -137,6 +138,14 @@ pub fn plan(
     regions.retain(|(region, _)| !region.range.is_empty());
     regions.iter_mut().for_each(|(region, contents)| region.has_pages = *contents != Contents::Nothing);
     Ok(regions)
+}
+
+fn add_mapped(mapping: &Mapping, files: &mut FileCatalog) -> Result<FileId, Declined> {
+    let file = files.add_mapped(mapping.path())?;
+    match is_replaced(mapping) {
+        true => Err(Declined::Failed(format!("{} was replaced meanwhile", mapping.name()))),
+        false => Ok(file),
+    }
 }
 
 /// Some layered filesystems show a mapping under another inode than its path has, but then on another device too.

@@ -157,7 +157,7 @@ impl Drop for Frozen {
     }
 }
 
-fn written_pages(pagemap: &File, range: &Range<usize>) -> io::Result<Vec<Range<usize>>> {
+pub fn written_pages(pagemap: &File, range: &Range<usize>) -> io::Result<Vec<Range<usize>>> {
     let mut written: Vec<Range<usize>> = Vec::new();
     let mut entries = vec![[0; 8]; PAGEMAP_READ_PAGES.min(range.len() / PAGE_BYTES)];
     for start in range.clone().step_by(PAGEMAP_READ_PAGES * PAGE_BYTES) {

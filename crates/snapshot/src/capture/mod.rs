@@ -1,38 +1,32 @@
-//! The pause: stop the other threads, fork, and let them go.
+//! Stops the other threads, forks, and lets them go.
 
 mod layout;
 mod memory;
 mod writer;
 
 use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
-use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
-use std::{io, ptr};
 
 use rustix::pipe::{PipeFlags, pipe_with};
 
 use self::layout::PrivatelyShared;
+pub use self::layout::{Contents, plan};
+pub use self::memory::written_pages;
 use self::writer::Job;
 pub use self::writer::Written;
 use crate::descriptors::Inventory;
-use crate::process::{self, Settings};
+use crate::pause::{self, Moment, incarnation};
 use crate::restore::Handover;
-use crate::threads::{Parked, Rseq, Stopped, or_die};
-use crate::{Declined, maps, sys};
+use crate::sys::PAGE_BYTES;
+use crate::threads::{Rseq, Stopped};
+use crate::{Declined, maps, process, sys};
 
 /// Room in the list of mappings for each that was there just before the pause, and for as many again.
 const MAPS_BYTES_PER_LINE: usize = 512;
-
-static RESTORES: AtomicU32 = AtomicU32::new(0);
-
-/// Tells this process from its forks, and from those restored from it, which may happen to have its ID.
-fn incarnation() -> (u32, u32) {
-    (std::process::id(), RESTORES.load(SeqCst))
-}
 
 /// What the caller answers for itself. Anything else that cannot be carried is declined.
 #[derive(Clone, Debug, Default)]
@@ -55,6 +49,20 @@ pub struct Options<'a> {
     pub leave_mappings: Vec<String>,
     /// Parts of those mappings that come back after all, as private memory. They must not change until it is written.
     pub copy_ranges: Vec<Range<usize>>,
+    /// Those of them that the last cut was given too, and that have not changed since. A cut need not read them.
+    pub unchanged_ranges: Vec<Range<usize>>,
+    /// Whether a socket that leads out of the process comes back bound again or reset, rather than is declined.
+    pub carries_sockets: bool,
+}
+
+impl Options<'_> {
+    /// The whole pages of the unchanged ranges, in order.
+    pub(crate) fn unchanged_pages(&self) -> Vec<Range<usize>> {
+        let inner = |it: &Range<usize>| it.start.next_multiple_of(PAGE_BYTES)..it.end / PAGE_BYTES * PAGE_BYTES;
+        let mut pages: Vec<_> = self.unchanged_ranges.iter().map(inner).filter(|it| !it.is_empty()).collect();
+        pages.sort_unstable_by_key(|range| range.start);
+        pages
+    }
 }
 
 #[derive(Debug)]
@@ -70,6 +78,8 @@ pub enum Captured {
 pub struct Resumed {
     pub note: Vec<u8>,
     pub descriptors: Vec<OwnedFd>,
+    /// Of each delta of the chain, in order.
+    pub attachments: Vec<Vec<u8>>,
 }
 
 /// Starts writing an image of this process to `out`, an empty file. It returns once here, and once more in each
@@ -78,8 +88,7 @@ pub struct Resumed {
 /// # Safety
 /// In a restored process nothing may read the mappings that were left, or depend on the threads that were.
 pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, Declined> {
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    let _turn = pause::take_turn();
     let began = Instant::now();
     if let Some(shortcoming) = process::shortcoming() {
         return Err(Declined::Platform(shortcoming.into()));
@@ -89,52 +98,37 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
     process::check_can_be_carried()?;
     let mappings = maps::own()?;
     let mut shared = PrivatelyShared::find(&mappings, options)?;
-    let vdso = mappings.iter().find(|mapping| mapping.is_vdso()).map_or(0..0, |vdso| vdso.range.clone());
     let mut listing = vec![0; (mappings.len() + 64) * MAPS_BYTES_PER_LINE];
     Rseq::find();
 
-    let mut others = Stopped::all(&options.leave_threads, &vdso)?;
+    let others = Stopped::all(&options.leave_threads, &maps::vdso(&mappings))?;
     // Until they are released nothing may allocate, not even an error.
-    let mask = sys::set_signal_mask(u64::MAX);
-    let (settings, me, paused_ns) = (Settings::read(), Parked::this_thread(ptr::null_mut()), sys::monotonic_ns());
     let listing =
         descriptors.refresh().and(shared.save()).and_then(|()| sys::read_into(c"/proc/thread-self/maps", &mut listing));
-    let mut forked = Err(io::ErrorKind::Other.into());
-    let restored = match listing {
-        Ok(listing) => {
-            let first = others.choose_first(&me);
-            me.suspend(|| {
-                let job = Job {
-                    options,
-                    descriptors: &descriptors,
-                    shared: &shared,
-                    listing,
-                    first_thread: first.context(),
-                    has_threads: others.carries_any(),
-                    paused_at: SystemTime::now(),
-                    out: out.as_raw_fd(),
-                    report: report.as_raw_fd(),
-                };
-                forked = job.start();
-            })
-        }
+    let listing = match listing {
+        Ok(listing) => listing,
         Err(error) => {
-            forked = Err(error);
-            None
+            drop(others);
+            return Err(error.into());
         }
     };
-    if let Some(handover) = restored {
-        RESTORES.fetch_add(1, SeqCst);
-        // SAFETY: this is the restored process, with the memory that it had, and `restore` gave that address.
-        unsafe {
-            or_die(settings.apply());
-            shared.put_back();
-            or_die(others.restart(handover, sys::monotonic_ns() - paused_ns));
-            Handover::end_if_trial(handover);
-        }
-    }
-    drop(others);
-    sys::set_signal_mask(mask);
+    let mut forked = Err(io::ErrorKind::Other.into());
+    let fork = |moment: &Moment| {
+        let job = Job {
+            options,
+            descriptors: &descriptors,
+            shared: &shared,
+            listing,
+            first_thread: moment.first_thread,
+            has_threads: moment.has_threads,
+            paused_at: SystemTime::now(),
+            out: out.as_raw_fd(),
+            report: report.as_raw_fd(),
+        };
+        forked = job.start();
+    };
+    // SAFETY: it is called only in the restored process, before its threads are released.
+    let restored = pause::hold(others, fork, || unsafe { shared.put_back() });
 
     Ok(match restored {
         // SAFETY: `restore` gave that address, and nothing else takes it.

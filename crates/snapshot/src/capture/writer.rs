@@ -71,7 +71,7 @@ impl Job<'_> {
 
         let earlier: Result<Vec<_>, _> = self.options.earlier.iter().map(|index| Index::read(index)).collect();
         let earlier = earlier.map_err(|error| Declined::Failed(format!("of an earlier one, {error}")))?;
-        let mut files = FileCatalog::new(&earlier, self.paused_at)?;
+        let mut files = FileCatalog::new(earlier.iter().flat_map(Index::files).collect(), self.paused_at)?;
         let (descriptors, paths) = self.descriptors.describe(&open, &mut files)?;
         let mappings = self.complete(frozen.mappings()?)?;
         let regions = layout::plan(&mappings, self.options, &mut files)?;
@@ -91,7 +91,7 @@ impl Job<'_> {
             pages: pages.finish()?,
             descriptors,
             bounds: Bounds::read(heap_end)?,
-            vdso: mappings.iter().find(|mapping| mapping.is_vdso()).map_or(0..0, |vdso| vdso.range.clone()),
+            vdso: maps::vdso(&mappings),
             first_thread: self.first_thread,
         };
         let index = manifest.encode_index()?;

@@ -3,10 +3,11 @@
 use std::io;
 use std::os::fd::RawFd;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::net::sockopt::{Timeout, socket_timeout, socket_type};
 use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, getsockname, netlink, recv, socket_with};
-use rustix::pipe::{PipeFlags, SpliceFlags, pipe_with, tee};
+use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, tee};
 use serde::{Deserialize, Serialize};
 
 use crate::sys::{borrow, field, hex_field};
@@ -56,6 +57,14 @@ pub fn socket_peer(number: RawFd, inode: u64) -> Option<u64> {
     find(PEER).filter(|_| !is_shut).map(|peer| u32::from_le_bytes(*peer).into())
 }
 
+/// Whether no process has the other end of this pipe any more.
+pub fn has_ended(number: RawFd) -> bool {
+    let pipe = borrow(number);
+    let mut polled = [PollFd::new(&pipe, PollFlags::empty())];
+    poll(&mut polled, Some(&Timespec::default())).is_ok()
+        && polled[0].revents().intersects(PollFlags::HUP | PollFlags::ERR)
+}
+
 /// Copies what is waiting to be read, and leaves it there. It does not allocate.
 pub fn peek(number: RawFd, is_pipe: bool, into: &mut [u8]) -> io::Result<usize> {
     let queued = ioctl_fionread(borrow(number))? as usize;
@@ -64,6 +73,7 @@ pub fn peek(number: RawFd, is_pipe: bool, into: &mut [u8]) -> io::Result<usize> 
         (_, false) => recv(borrow(number), into, RecvFlags::PEEK | RecvFlags::DONTWAIT)?.0,
         (_, true) => {
             let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+            _ = fcntl_getpipe_size(borrow(number)).and_then(|bytes| fcntl_setpipe_size(&writer, bytes));
             tee(borrow(number), writer, queued, SpliceFlags::NONBLOCK)?;
             read(reader, into)?
         }

@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, fstatfs, stat, tell};
-use rustix::io::{FdFlags, fcntl_getfd};
+use rustix::io::{FdFlags, fcntl_getfd, ioctl_fionread};
 
 use super::channels;
+use super::sockets::Socket;
 use super::{Descriptor, Target};
+use crate::cut::watch;
 use crate::image::FileCatalog;
 use crate::sys::{self, borrow, field, hex_field};
 use crate::{Declined, Options};
@@ -18,7 +20,8 @@ const GPU_DEVICES: &[&str] = &["/dev/nvidia", "/dev/dri/", "/dev/kfd", "/dev/dxg
 const KERNEL_FILESYSTEMS: &[i64] = &[libc::PROC_SUPER_MAGIC, libc::SYSFS_MAGIC, libc::CGROUP2_SUPER_MAGIC];
 
 const LEADS_OUT: &str = "leads out of the process";
-const MAX_QUEUED_BYTES: usize = 64 << 10;
+/// Room for what is put in a channel between the inventory and the pause.
+pub const MAX_ARRIVING_BYTES: usize = 64 << 10;
 
 pub struct Inventory(Vec<Entry>);
 
@@ -47,6 +50,8 @@ enum Kind {
     },
     EventCounter,
     Epoll,
+    Socket(Socket),
+    EndedPipe,
 }
 
 impl Inventory {
@@ -75,26 +80,41 @@ impl Inventory {
             return Err(Declined::Gpu(gpu.path.display().to_string()));
         }
         entries.sort_by_key(|entry| (!options.inherit_descriptors.contains(&entry.number), entry.number));
+        let watch = watch::descriptor();
         for place in 0..entries.len() {
             let entry = &entries[place];
             entries[place].kind = if options.inherit_descriptors.contains(&entry.number) {
                 Kind::Inherited
-            } else if options.leave_descriptors.contains(&entry.number) || own.contains(&entry.number) {
+            } else if options.leave_descriptors.contains(&entry.number)
+                || own.contains(&entry.number)
+                || watch == Some(entry.number)
+            {
                 Kind::Left
             } else {
                 entry.classify(&entries[..place], options).map_err(|why| entry.decline(why))?
             };
         }
-        for entry in &mut entries {
-            if matches!(entry.kind, Kind::Channel { .. } | Kind::EventCounter | Kind::Epoll) {
-                entry.contents = vec![0; MAX_QUEUED_BYTES];
+        let mut inventory = Inventory(entries);
+        for place in 0..inventory.0.len() {
+            let entry = &inventory.0[place];
+            if let (Kind::Channel { .. }, Err(declined)) = (&entry.kind, inventory.other_end(entry)) {
+                let kind = match entry.is_pipe() {
+                    true => channels::has_ended(entry.number).then_some(Kind::EndedPipe),
+                    false => Socket::read(entry.number).map(Kind::Socket),
+                };
+                inventory.0[place].kind = kind.filter(|_| options.carries_sockets).ok_or(declined)?;
+            }
+            let entry = &mut inventory.0[place];
+            if matches!(entry.kind, Kind::Channel { .. } | Kind::EndedPipe | Kind::EventCounter | Kind::Epoll) {
+                let queued = ioctl_fionread(borrow(entry.number)).unwrap_or(0) as usize;
+                entry.contents = vec![0; queued + MAX_ARRIVING_BYTES];
             }
         }
-        let inventory = Inventory(entries);
-        for entry in inventory.0.iter().filter(|entry| matches!(entry.kind, Kind::Channel { .. })) {
-            inventory.other_end(entry)?;
-        }
         Ok(inventory)
+    }
+
+    pub fn numbers(&self) -> Vec<RawFd> {
+        self.0.iter().map(|entry| entry.number).collect()
     }
 
     pub fn is_file(&self, number: RawFd) -> bool {
@@ -140,7 +160,9 @@ impl Inventory {
             entry.closes_on_exec = fcntl_getfd(descriptor)?.contains(FdFlags::CLOEXEC);
             entry.offset = if matches!(entry.kind, Kind::File) { tell(descriptor)? } else { 0 };
             let length = match entry.kind {
-                Kind::Channel { .. } if !entry.flags.contains(OFlags::WRONLY) => {
+                // What arrived after the inventory would be lost, and what was read would come twice.
+                Kind::Socket(ref mut socket) => socket.refresh(entry.number).map(|()| 0)?,
+                Kind::Channel { .. } | Kind::EndedPipe if !entry.flags.contains(OFlags::WRONLY) => {
                     channels::peek(entry.number, entry.is_pipe(), &mut entry.contents)?
                 }
                 Kind::EventCounter | Kind::Epoll => {
@@ -189,6 +211,8 @@ impl Inventory {
                     Target::EventCounter { count, is_semaphore: semaphore == "1" }
                 }
                 Kind::Epoll => self.describe_set(entry)?,
+                Kind::Socket(ref socket) => Target::Socket(socket.clone()),
+                Kind::EndedPipe => Target::EndedPipe { queued: entry.contents.clone() },
             };
             let Entry { number, closes_on_exec, flags, .. } = *entry;
             descriptors.push(Descriptor { number, closes_on_exec, flags: flags.bits(), target });
@@ -228,6 +252,7 @@ impl Entry {
             FileType::Socket if field(&self.info(), "scm_fds:").is_none_or(|queued| queued == "0") => {
                 channels::socket_peer(self.number, self.status.st_ino)
                     .map(|peer| Kind::Channel { peer })
+                    .or_else(|| options.carries_sockets.then(|| Socket::read(self.number).map(Kind::Socket))?)
                     .ok_or(LEADS_OUT)
             }
             FileType::Socket | FileType::Fifo => Err(LEADS_OUT),

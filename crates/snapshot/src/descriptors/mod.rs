@@ -3,6 +3,7 @@
 mod channels;
 mod inventory;
 mod reopening;
+mod sockets;
 
 use std::os::fd::RawFd;
 use std::path::PathBuf;
@@ -48,4 +49,9 @@ enum Target {
         is_semaphore: bool,
     },
     Epoll(Vec<Watch>),
+    Socket(sockets::Socket),
+    /// One end of a pipe whose other end had been closed everywhere.
+    EndedPipe {
+        queued: Vec<u8>,
+    },
 }

@@ -2,18 +2,20 @@ use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 use rustix::event::{EventfdFlags, epoll, eventfd};
 use rustix::fs::{Mode, OFlags, SeekFrom, fcntl_setfl, open, seek};
 use rustix::io::{fcntl_dupfd_cloexec, write};
-use rustix::pipe::pipe;
+use rustix::net::{SendFlags, send, sockopt};
+use rustix::pipe::{fcntl_setpipe_size, pipe};
 
 use super::channels::Watch;
 use super::{Descriptor, Target};
 use crate::image::OpenedFile;
 use crate::sys::{self, borrow, syscall};
 
-/// An image's descriptors, open under spare numbers. Nothing has been created, cut short or written.
+/// An image's descriptors, open under spare numbers. No file but a socket's has been created, cut short or written.
 pub struct Reopened {
     /// Each with the number that it is to have, and whether it closes on `exec`.
     waiting: Vec<(OwnedFd, RawFd, bool)>,
@@ -24,8 +26,14 @@ pub struct Reopened {
 
 impl Reopened {
     /// `files` are the image's, already checked. `own` are those that the process had before it began to restore, and
-    /// `pass` are to outlive that, under any numbers.
-    pub fn open(descriptors: &[Descriptor], files: &[OpenedFile], own: &[RawFd], pass: &[RawFd]) -> io::Result<Self> {
+    /// `pass` are to outlive that, under any numbers. Sockets are bound from the working `folder`, or in a trial not at all.
+    pub fn open(
+        descriptors: &[Descriptor],
+        files: &[OpenedFile],
+        own: &[RawFd],
+        pass: &[RawFd],
+        folder: Option<&Path>,
+    ) -> io::Result<Self> {
         let spare = descriptors.iter().map(|descriptor| descriptor.number + 1).max().unwrap_or(0);
         let mut waiting: Vec<(OwnedFd, RawFd, bool)> = Vec::new();
         let (mut ends, mut watches) = (BTreeMap::<RawFd, OwnedFd>::new(), Vec::new());
@@ -60,9 +68,7 @@ impl Reopened {
                         };
                         ends.extend([(number, one), (*other_end, other)]);
                     }
-                    if !queued.is_empty() && write(&ends[other_end], queued)? != queued.len() {
-                        return Err(io::ErrorKind::WriteZero.into());
-                    }
+                    refill(&ends[other_end], *is_pipe, queued)?;
                     ends[&number].try_clone()?
                 }
                 Target::EventCounter { count, is_semaphore } => {
@@ -71,12 +77,21 @@ impl Reopened {
                     write(&counter, &count.to_ne_bytes())?;
                     counter
                 }
+                Target::Socket(socket) => socket.open(folder.unwrap_or(Path::new("/")), folder.is_none())?,
+                Target::EndedPipe { queued } => {
+                    let (reader, writer) = pipe()?;
+                    refill(&writer, true, queued)?;
+                    if flags.contains(OFlags::WRONLY) { writer } else { reader }
+                }
                 Target::Epoll(members) => {
                     watches.extend(members.iter().map(|watch| (number, *watch)));
                     epoll::create(epoll::CreateFlags::empty())?
                 }
             };
-            if matches!(target, Target::Channel { .. } | Target::EventCounter { .. }) {
+            if matches!(
+                target,
+                Target::Channel { .. } | Target::EventCounter { .. } | Target::Socket(_) | Target::EndedPipe { .. }
+            ) {
                 fcntl_setfl(&opened, flags)?;
             }
             waiting.push((fcntl_dupfd_cloexec(opened.as_fd(), spare)?, number, closes_on_exec));
@@ -111,4 +126,23 @@ impl Reopened {
         }
         Ok(())
     }
+}
+
+/// The program may have made the channel larger than a new one is.
+fn refill(end: &OwnedFd, is_pipe: bool, queued: &[u8]) -> io::Result<()> {
+    const USUAL_BYTES: usize = 64 << 10;
+    let written = match is_pipe {
+        _ if queued.is_empty() => 0,
+        true => {
+            (queued.len() > USUAL_BYTES).then(|| fcntl_setpipe_size(end, queued.len())).transpose()?;
+            write(end, queued)?
+        }
+        false => {
+            (queued.len() > USUAL_BYTES)
+                .then(|| sockopt::set_socket_send_buffer_size(end, queued.len()))
+                .transpose()?;
+            send(end, queued, SendFlags::DONTWAIT)?
+        }
+    };
+    if written == queued.len() { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
 }

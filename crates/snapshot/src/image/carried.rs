@@ -24,10 +24,15 @@ pub fn write(files: &FileCatalog, pages: &mut PageWriter<impl Write>) -> io::Res
             let (part, padding) = page.split_at_mut(PAGE_BYTES.min(needed.bytes as usize - offset));
             file.as_ref().expect("a carried file is kept open").read_exact_at(part, offset as u64)?;
             padding.fill(0);
-            pages.add(FIRST_ADDRESS + place * ADDRESSES_EACH + offset, &page)?;
+            pages.add(address_of(place) + offset, &page)?;
         }
     }
     Ok(())
+}
+
+/// In an image a file's *slot* is its place among the files. In a chain it keeps the one that it had first.
+pub fn address_of(slot: usize) -> usize {
+    FIRST_ADDRESS + slot * ADDRESSES_EACH
 }
 
 /// Which file the pages with this address are of, and where in it.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::carried::{MAX_CARRIED_BYTES, MAX_SPARED_BYTES};
-use super::{Digest, Index, Spares, digest};
+use super::{Digest, Spares, digest};
 
 /// A larger library is known by the digest that its linker gave it. PyTorch maps over 3 GB, and a machine that must
 /// answer within seconds cannot read them.
@@ -28,7 +28,7 @@ const CLOCK_GRAIN: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileId(pub usize);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NeededFile {
     pub path: PathBuf,
     pub bytes: u64,
@@ -105,6 +105,17 @@ impl NeededFile {
     /// The caller answers for what the other file holds.
     pub(super) fn substitute(&mut self, path: &Path) {
         (self.path, self.purpose) = (path.into(), Purpose::Updated);
+    }
+
+    /// Whether any change to it would show in how it is described.
+    pub fn is_settled(&self) -> bool {
+        self.stamp.is_some()
+    }
+
+    /// Whether a machine that would do for the one would do for the other.
+    pub fn is_same_need(&self, other: &NeededFile) -> bool {
+        let is_alike = |it: &NeededFile| (it.purpose, it.is_carried(), (!it.is_carried()).then_some(it.digest));
+        is_alike(self) == is_alike(other) && self.path.as_os_str() == other.path.as_os_str()
     }
 
     pub fn is_output(&self) -> bool {
@@ -234,18 +245,43 @@ fn digest_of_library(file: &File) -> Option<Digest> {
 pub struct FileCatalog<'a> {
     /// Those that are carried stay open, since their paths may be given to others meanwhile.
     pub(super) files: Vec<(NeededFile, Option<File>)>,
-    earlier: &'a [Index],
+    /// Those of earlier images, which need not be read again while they are unchanged.
+    known: Vec<&'a NeededFile>,
+    /// Whether the libraries among those are taken to be unchanged, as they are between cuts.
+    pub trusts_libraries: bool,
     boot: Digest,
     paused_at: SystemTime,
 }
 
 impl<'a> FileCatalog<'a> {
-    pub fn new(earlier: &'a [Index], paused_at: SystemTime) -> io::Result<Self> {
-        Ok(FileCatalog { files: Vec::new(), earlier, boot: boot()?, paused_at })
+    pub fn new(known: Vec<&'a NeededFile>, paused_at: SystemTime) -> io::Result<Self> {
+        Ok(FileCatalog { files: Vec::new(), known, trusts_libraries: false, boot: boot()?, paused_at })
     }
 
     pub fn into_needed(self) -> Vec<NeededFile> {
         self.files.into_iter().map(|(needed, _)| needed).collect()
+    }
+
+    pub fn into_files(self) -> Vec<(NeededFile, Option<File>)> {
+        self.files
+    }
+
+    /// Without a look at the disk.
+    pub fn add_known_library(&mut self, path: &Path, device: u64, inode: u64) -> Option<FileId> {
+        let is_it = |it: &NeededFile| {
+            it.stamp.is_some_and(|stamp| (stamp.inode, stamp.device, stamp.boot) == (inode, device, self.boot))
+                && it.purpose == Purpose::Code
+                && it.path.as_os_str() == path.as_os_str()
+        };
+        if !self.trusts_libraries {
+            return None;
+        }
+        let place = self.files.iter().rposition(|(it, _)| is_it(it));
+        if place.is_none() {
+            let known = self.known.iter().find(|it| is_it(it))?;
+            self.files.push(((*known).clone(), None));
+        }
+        Some(FileId(place.unwrap_or(self.files.len() - 1)))
     }
 
     pub fn add_mapped(&mut self, path: &Path) -> io::Result<FileId> {
@@ -282,7 +318,7 @@ impl<'a> FileCatalog<'a> {
             }
             None => Purpose::Read,
         };
-        let mut known = self.earlier.iter().flat_map(|index| &index.requirements().files);
+        let mut known = self.known.iter();
         let digest = match known.find(|it| it.stamp == Some(stamp) && (it.bytes, it.purpose) == (bytes, purpose)) {
             Some(known) => known.digest,
             // The calls that wrote it will not be run again, so it must outlast a power cut.

@@ -4,6 +4,9 @@
 //! or all zeros, is not mentioned. So an image is a delta against whatever its writer was told will be kept.
 
 pub mod carried;
+mod chain;
+pub mod changes;
+pub mod delta;
 mod files;
 mod pages;
 mod requirements;
@@ -15,7 +18,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::files::{FileCatalog, FileId, OpenedFile, is_stand_in};
+pub use self::chain::{Chain, Place};
+pub use self::files::{FileCatalog, FileId, NeededFile, OpenedFile, is_stand_in};
 pub use self::pages::{PageWriter, read_pages};
 pub use self::requirements::Requirements;
 pub use self::spares::Spares;
@@ -57,7 +61,7 @@ pub struct Manifest {
     pub first_thread: Context,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Region {
     pub range: Range<usize>,
     pub protection: u32,
@@ -118,6 +122,10 @@ impl Index {
 
     pub fn requirements(&self) -> &Requirements {
         &self.manifest.requirements
+    }
+
+    pub(crate) fn files(&self) -> &[NeededFile] {
+        &self.manifest.requirements.files
     }
 
     /// How much of the end of the image is this index.

@@ -49,6 +49,10 @@ impl PageTable {
     pub fn memory_bytes(&self) -> usize {
         self.runs.iter().map(|run| run.pages * PAGE_BYTES).sum()
     }
+
+    pub fn addresses(&self) -> impl Iterator<Item = usize> {
+        self.runs.iter().flat_map(|run| (run.address..).step_by(PAGE_BYTES).take(run.pages))
+    }
 }
 
 pub struct PageWriter<'a, W> {
@@ -146,6 +150,21 @@ impl Run {
             && location == Location { page: self.first.page + self.pages as u32, ..self.first }
             && !(location.page as usize).is_multiple_of(BLOCK_PAGES)
     }
+}
+
+/// Of every page in the first image, in order. The others must include those that it needs.
+pub fn digests_by_address(indexes: &[Index]) -> Result<Vec<(usize, Digest)>, Refused> {
+    let (newest, mut digests) = (&indexes[0], Vec::new());
+    let find = |id: &ImageId| indexes.iter().find(|it| it.id == *id).ok_or(Refused::MissingBase(id.to_string()));
+    let holders = [newest.id].iter().chain(newest.needs()).map(find).collect::<Result<Vec<_>, _>>()?;
+    for run in &newest.manifest.pages.runs {
+        let held = holders.get(run.first.image as usize).map(|holder| &holder.manifest.pages.digests);
+        let held = held.and_then(|all| all.get(run.first.page as usize..)?.get(..run.pages));
+        let held = held.ok_or_else(|| Refused::Damaged("a page is missing".into()))?;
+        digests.extend((run.address..).step_by(PAGE_BYTES).zip(held.iter().copied()));
+    }
+    digests.sort_unstable_by_key(|(address, _)| *address);
+    Ok(digests)
 }
 
 /// Gives `place` every run of pages in the first image, and its address. The others must include those that it needs.

@@ -10,7 +10,7 @@ use super::files::{self, NeededFile, OpenedFile, Purpose};
 use crate::{Refused, arch, process};
 
 /// What a machine must have in order to restore an image. It is small, and can be checked without the image.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Requirements {
     /// All that the writer's processor had, since libraries choose their code as they load.
     instruction_sets: Vec<String>,
@@ -28,6 +28,18 @@ impl Requirements {
         let register_layout = arch::register_layout(has_threads);
         let (instruction_sets, directory) = (instruction_sets()?, std::env::current_dir()?);
         Ok(Requirements { instruction_sets, register_layout, has_threads, files, paths, directory })
+    }
+
+    /// For the same process at a later cut.
+    pub(crate) fn renewed(&self, has_threads: bool, paths: Vec<PathBuf>) -> io::Result<Self> {
+        // Asking the processor is slow in a virtual machine.
+        let is_same = has_threads == self.has_threads;
+        let register_layout = if is_same { self.register_layout.clone() } else { arch::register_layout(has_threads) };
+        Ok(Requirements { register_layout, has_threads, paths, directory: std::env::current_dir()?, ..self.clone() })
+    }
+
+    pub(crate) fn with_files(self, files: Vec<NeededFile>) -> Self {
+        Requirements { files, ..self }
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -5,7 +5,7 @@ use std::{ptr, slice};
 
 use crate::{Resumed, sys};
 
-/// It is followed by the numbers of the descriptors, and then the note.
+/// It is followed by the numbers of the descriptors, the note, and then the length and the bytes of a chain's sequel.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Handover {
@@ -21,17 +21,19 @@ pub struct Draft<'a> {
     pub note: &'a [u8],
     pub descriptors: Vec<RawFd>,
     pub is_trial: bool,
+    pub sequel: &'a [u8],
 }
 
 impl Draft<'_> {
-    pub fn bytes(note: &[u8], descriptors: &[RawFd]) -> usize {
-        size_of::<Handover>() + size_of_val(descriptors) + note.len()
+    pub fn bytes(note: &[u8], descriptors: &[RawFd], max_sequel_bytes: usize) -> usize {
+        size_of::<Handover>() + size_of_val(descriptors) + note.len() + size_of::<usize>() + max_sequel_bytes
     }
 
     pub fn encode(&self, scaffold: &std::ops::Range<usize>) -> Vec<u8> {
         let header = [self.is_trial.into(), self.descriptors.len(), self.note.len(), scaffold.start, scaffold.len()];
         let descriptors = self.descriptors.iter().flat_map(|number| number.to_ne_bytes());
-        header.into_iter().flat_map(usize::to_ne_bytes).chain(descriptors).chain(self.note.iter().copied()).collect()
+        let start: Vec<u8> = header.into_iter().flat_map(usize::to_ne_bytes).chain(descriptors).collect();
+        [&start, self.note, &self.sequel.len().to_ne_bytes(), self.sequel].concat()
     }
 }
 
@@ -44,6 +46,18 @@ impl Handover {
         unsafe {
             let descriptors = slice::from_raw_parts(header.add(1).cast::<RawFd>(), (*header).descriptors);
             (*header, descriptors, slice::from_raw_parts(descriptors.as_ptr_range().end.cast(), (*header).note_bytes))
+        }
+    }
+
+    /// The attachments of the deltas, and then the tip of their chain.
+    ///
+    /// # Safety
+    /// As for `at`, and the process must have been restored from a chain.
+    pub unsafe fn sequel<'a>(address: usize) -> &'a [u8] {
+        // SAFETY: `Draft::encode` laid it out so.
+        unsafe {
+            let length = Self::at(address).2.as_ptr_range().end.cast::<usize>();
+            slice::from_raw_parts(length.add(1).cast(), length.read_unaligned())
         }
     }
 
@@ -68,7 +82,7 @@ impl Handover {
         unsafe {
             let (header, descriptors, note) = Self::at(address);
             let descriptors = descriptors.iter().map(|&number| OwnedFd::from_raw_fd(number)).collect();
-            let resumed = Resumed { note: note.to_vec(), descriptors };
+            let resumed = Resumed { note: note.to_vec(), descriptors, attachments: Vec::new() };
             _ = sys::syscall(libc::SYS_munmap, header.scaffold);
             resumed
         }

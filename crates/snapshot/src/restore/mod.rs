@@ -19,12 +19,13 @@ use self::handover::Draft;
 pub use self::handover::Handover;
 use self::staging::Staging;
 use crate::descriptors::Reopened;
-use crate::image::{Index, OpenedFile, Spares, carried, read_pages};
+use crate::image::{Chain, Index, OpenedFile, Place, Spares, carried, read_pages};
 use crate::threads::{Rseq, or_die};
 use crate::{Refused, process, sys};
 
 /// Turns this process into the one whose image is the first of `images`. The others must include those that it needs.
-/// Its `capture` returns with `note` and `pass`, and this returns only to refuse.
+/// Its `capture` returns with `note` and `pass`, or the `cut` that made the last of the `deltas` which follow that image.
+/// This returns only to refuse.
 ///
 /// The process must have one thread. It keeps its ID, limits, affinity and whatever else the kernel ties to that.
 ///
@@ -32,13 +33,14 @@ use crate::{Refused, process, sys};
 /// The images are run, so they must be trusted as a program is. No destructor runs, and nothing is flushed.
 pub unsafe fn restore(
     images: &[&[u8]],
+    deltas: &[&[u8]],
     spares: Option<Spares>,
     substitutes: &[(PathBuf, PathBuf)],
     note: &[u8],
     pass: &[RawFd],
 ) -> Result<Infallible, Refused> {
     // SAFETY: the caller's promise.
-    unsafe { replace_process(images, spares, substitutes, note, pass, false) }
+    unsafe { replace_process(images, deltas, spares, substitutes, note, pass, false) }
 }
 
 /// Restores the images in a fork, which ends just before any of its own code would run. By the time that this returns,
@@ -46,7 +48,7 @@ pub unsafe fn restore(
 ///
 /// # Safety
 /// The images must be trusted as a program is.
-pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Trial, Refused> {
+pub unsafe fn try_restore(images: &[&[u8]], deltas: &[&[u8]]) -> Result<Trial, Refused> {
     let (mut all_closed, closing) = io::pipe()?;
     let (parent, mut report) = (rustix::process::getpid(), File::from(memfd_create(c"trial", MemfdFlags::CLOEXEC)?));
     Rseq::find();
@@ -64,7 +66,7 @@ pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Trial, Refused> {
         process::probe_allocators();
         let pass = [report.as_raw_fd()];
         // SAFETY: the caller's promise.
-        let attempt = || unsafe { replace_process(images, None, &[], &[], &pass, true) };
+        let attempt = || unsafe { replace_process(images, deltas, None, &[], &[], &pass, true) };
         if let Ok(Err(refused)) = catch_unwind(AssertUnwindSafe(attempt)) {
             _ = report.write_all(&postcard::to_stdvec(&Some(refused)).unwrap_or_default());
         }
@@ -99,6 +101,7 @@ impl Trial {
 /// As for [`restore`].
 unsafe fn replace_process(
     images: &[&[u8]],
+    deltas: &[&[u8]],
     spares: Option<Spares>,
     substitutes: &[(PathBuf, PathBuf)],
     note: &[u8],
@@ -107,7 +110,9 @@ unsafe fn replace_process(
 ) -> Result<Infallible, Refused> {
     let indexed: Vec<_> =
         images.iter().map(|&image| Ok((Index::read(image)?, image))).collect::<Result<_, Refused>>()?;
-    let manifest = &indexed.first().ok_or_else(|| Refused::Failed("no image was given".into()))?.0.manifest;
+    let (base, _) = indexed.first().ok_or_else(|| Refused::Failed("no image was given".into()))?;
+    let chain = (!deltas.is_empty()).then(|| Chain::read(base, deltas)).transpose()?;
+    let manifest = chain.as_ref().map_or(&base.manifest, |chain| &chain.manifest);
     let mut threads = 0;
     sys::for_each_number(c"/proc/self/task", |_, _| threads += 1)?;
     if threads != 1 {
@@ -120,21 +125,34 @@ unsafe fn replace_process(
     std::fs::create_dir_all(directory)?;
     let directory = rustix::fs::open(directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
 
-    let mut staging = Staging::map(manifest, &files, Draft::bytes(note, pass))?;
-    read_pages(&indexed, |address, pages| match carried::locate(address) {
-        Some((file, offset)) => Ok(files[file.0].fill(offset, pages)?),
-        None => staging.fill(address, pages),
-    })?;
+    let max_sequel_bytes = chain.as_ref().map_or(0, |chain| chain.max_sequel_bytes(base));
+    let mut staging = Staging::map(manifest, &files, Draft::bytes(note, pass, max_sequel_bytes))?;
+    let mut fill = |place, pages: &[u8]| match place {
+        Place::File(file, offset) => Ok(files[file.0].fill(offset, pages)?),
+        Place::Memory(address) => staging.fill(address, pages),
+    };
+    let sequel = match &chain {
+        Some(chain) => {
+            postcard::to_stdvec(&(chain.attachments(), chain.fold(&indexed, fill)?)).map_err(io::Error::other)?
+        }
+        None => {
+            let place =
+                |address| carried::locate(address).map_or(Place::Memory(address), |(file, at)| Place::File(file, at));
+            read_pages(&indexed, |address, pages| fill(place(address), pages)).map(|()| Vec::new())?
+        }
+    };
+    assert!(sequel.len() <= max_sequel_bytes);
     staging.redirect_vdso()?;
     if !is_trial {
         files.iter_mut().try_for_each(OpenedFile::settle)?;
     }
-    let descriptors = Reopened::open(&manifest.descriptors, &files, &own_descriptors, pass)?;
-    let handover = Draft { note, descriptors: descriptors.passed().collect(), is_trial };
+    let place_of_sockets = (!is_trial).then_some(&*manifest.requirements.directory);
+    let descriptors = Reopened::open(&manifest.descriptors, &files, &own_descriptors, pass, place_of_sockets)?;
+    let handover = Draft { note, descriptors: descriptors.passed().collect(), is_trial, sequel: &sequel };
     let switch = staging.finish(&handover)?;
 
     // From here there is no way back.
-    sys::set_signal_mask(u64::MAX);
+    sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
     or_die(rustix::process::fchdir(directory).map_err(Into::into));
     or_die(Rseq::find().map_or(Ok(()), Rseq::unregister));
     // SAFETY: this process's own code has run for the last time, and the caller trusts the image's.

@@ -11,8 +11,8 @@ mod waits;
 use std::cell::UnsafeCell;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, iter, mem, ptr, thread};
 
@@ -31,7 +31,8 @@ const STOP_SIGNAL: c_int = 33;
 const MAX_THREADS: usize = 1024;
 /// On a crowded machine a thread must be scheduled before it can stop.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
-const STOP_POLL: Duration = Duration::from_micros(50);
+/// How often it looks for threads that have ended or begun, while some have yet to stop.
+const STOP_POLL: futex::Timespec = futex::Timespec { tv_sec: 0, tv_nsec: 200_000 };
 /// How long threads run between attempts to find them all in a fit place.
 const RETRY_AFTER: Duration = Duration::from_millis(1);
 /// A thread that is running may hold a lock in its old name, or be on its way to wait for a deadline of the old clock.
@@ -42,6 +43,14 @@ const CLOSED: *mut Parked = ptr::dangling_mut();
 /// The threads that have stopped, as a list through their own stacks.
 static PARKED: AtomicPtr<Parked> = AtomicPtr::new(CLOSED);
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
+/// How many have stopped, and at how many the thread that stops them is woken.
+static ARRIVED: AtomicU32 = AtomicU32::new(0);
+static EXPECTED: AtomicU32 = AtomicU32::new(0);
+/// A thread that is caught in the vDSO goes on, and leaves its ID here in order to be asked again.
+static VDSO: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+static ESCAPED: AtomicI32 = AtomicI32::new(0);
+/// What each thread was waiting in at the last stop. One that has hardly run since cannot be seen to be there.
+static FORMER_WAITS: Mutex<Vec<(i32, Option<Wait>)>> = Mutex::new(Vec::new());
 
 /// Each thread of a restored process calls it before it goes on, with signals blocked. It may take no lock.
 pub static ON_RESTORED_THREAD: OnceLock<fn()> = OnceLock::new();
@@ -60,12 +69,16 @@ pub struct Parked {
     next: AtomicPtr<Parked>,
     /// The capturing thread, if it is for this one to start it again.
     starts: AtomicPtr<Parked>,
+    /// Whether it was in a wait, which it will go back to.
+    was_waiting: AtomicBool,
+    /// For the main thread: the process's signals that came meanwhile, which another thread may now take first.
+    missed_signals: AtomicU64,
 }
 
 impl Parked {
     pub fn this_thread(frame: *mut libc::ucontext_t) -> Self {
-        let (stack, state, next, starts) = Default::default();
-        Parked { registration: Registration::read(), stack, frame, state, next, starts }
+        let (stack, state, next, starts, was_waiting, missed_signals) = Default::default();
+        Parked { registration: Registration::read(), stack, frame, state, next, starts, was_waiting, missed_signals }
     }
 
     /// Runs `during`. In a restored process it returns what `restore` has handed over.
@@ -113,6 +126,13 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, frame: *m
             return mem::transmute::<usize, Handler>(GLIBC_HANDLER.load(SeqCst))(signal, info, frame);
         }
     }
+    // SAFETY: the kernel passes a valid frame.
+    let instruction = arch::interruption(unsafe { &*frame.cast() }).instruction;
+    let id = || rustix::thread::gettid().as_raw_nonzero().get();
+    let is_in_vdso = (VDSO[0].load(SeqCst)..VDSO[1].load(SeqCst)).contains(&instruction);
+    if is_in_vdso && ESCAPED.compare_exchange(0, id(), SeqCst, SeqCst).is_ok() {
+        return;
+    }
     // SAFETY: every thread has an `errno`, and the interrupted code may be about to read it.
     let errno = unsafe { *libc::__errno_location() };
     let me = Parked::this_thread(frame.cast());
@@ -122,6 +142,9 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, frame: *m
             (first != CLOSED).then_some(ptr::from_ref(&me).cast_mut())
         };
         if PARKED.fetch_update(SeqCst, SeqCst, join).is_ok() {
+            if ARRIVED.fetch_add(1, SeqCst) + 1 >= EXPECTED.load(SeqCst) {
+                _ = futex::wake(&ARRIVED, futex::Flags::PRIVATE, 1);
+            }
             me.wait_while(STOPPED);
         }
     });
@@ -131,6 +154,10 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, frame: *m
         me.set_state(RESTARTED);
         me.wait_while(RESTARTED);
     }
+    if me.was_waiting.load(SeqCst) {
+        // SAFETY: it is this thread's own frame, which no other touches once it has been released.
+        waits::interrupt_for(sys::pending_signals() | me.missed_signals.load(SeqCst), unsafe { &mut *me.frame });
+    }
     // SAFETY: as above.
     unsafe { *libc::__errno_location() = errno };
 }
@@ -139,6 +166,7 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, frame: *m
 pub struct Stopped<'a> {
     /// Those that were signalled, and what each was waiting in.
     asked: Vec<(i32, Option<Wait>)>,
+    former: Vec<(i32, Option<Wait>)>,
     leave: &'a [String],
     glibc_action: Option<SignalAction>,
     /// How far the monotonic clock has jumped, if this is a restored process.
@@ -157,19 +185,31 @@ impl<'a> Stopped<'a> {
     /// Only one thread may do this at a time. Threads whose names begin with any of `leave` will not be restored, so
     /// they must be caught waiting. None may be caught in the vDSO, whose code is the kernel's.
     pub fn all(leave: &'a [String], vdso: &Range<usize>) -> Result<Self, Declined> {
+        Self::after(ATTEMPTS_FOR_REST, leave, vdso)
+    }
+
+    /// The same, but it does not try to find those that are carried at rest.
+    pub fn anywhere(leave: &'a [String], vdso: &Range<usize>) -> Result<Self, Declined> {
+        Self::after(0, leave, vdso)
+    }
+
+    fn after(attempts_for_rest: u32, leave: &'a [String], vdso: &Range<usize>) -> Result<Self, Declined> {
         let (deadline, mut attempts) = (Instant::now() + STOP_TIMEOUT, 0);
+        VDSO[0].store(vdso.start, SeqCst);
+        VDSO[1].store(vdso.end, SeqCst);
         loop {
             attempts += 1;
             let asked = Vec::with_capacity(MAX_THREADS);
-            let mut stopped = Stopped { asked, leave, glibc_action: None, clock_jump_ns: None };
+            let former = mem::take(&mut *FORMER_WAITS.lock().unwrap_or_else(PoisonError::into_inner));
+            let mut stopped = Stopped { asked, former, leave, glibc_action: None, clock_jump_ns: None };
             let Err(obstacle) =
-                stopped.stop(deadline).and_then(|()| stopped.check(vdso, attempts <= ATTEMPTS_FOR_REST))
+                stopped.stop(deadline).and_then(|()| stopped.check(vdso, attempts <= attempts_for_rest))
             else {
                 return Ok(stopped);
             };
             drop(stopped);
             return Err(match obstacle {
-                Obstacle::Busy(_) if attempts <= ATTEMPTS_FOR_REST || Instant::now() + STOP_TIMEOUT / 2 < deadline => {
+                Obstacle::Busy(_) if attempts <= attempts_for_rest || Instant::now() + STOP_TIMEOUT / 2 < deadline => {
                     thread::sleep(RETRY_AFTER);
                     continue;
                 }
@@ -185,12 +225,17 @@ impl<'a> Stopped<'a> {
 
     fn stop(&mut self, deadline: Instant) -> Result<(), Obstacle> {
         let me = rustix::thread::gettid().as_raw_nonzero().get();
+        ARRIVED.store(0, SeqCst);
         PARKED.store(ptr::null_mut(), SeqCst);
         loop {
+            let escaped = ESCAPED.swap(0, SeqCst);
+            self.asked.retain(|(id, _)| *id != escaped);
+            EXPECTED.store(u32::MAX, SeqCst);
             // One that stopped during the listing might have started another just before.
             let parked_before = self.parked().count();
-            let (mut running, mut outcome) = (None, Ok(()));
+            let (mut running, mut outcome, mut others) = (None, Ok(()), 0);
             let listing = sys::for_each_number(c"/proc/self/task", |id, _| {
+                others += u32::from(id != me);
                 if id != me && outcome.is_ok() && !self.parked().any(|parked| parked.registration.id == id) {
                     running = Some(id);
                     outcome = self.ask(id);
@@ -200,7 +245,11 @@ impl<'a> Stopped<'a> {
             match running {
                 None if self.parked().count() == parked_before => return Ok(()),
                 Some(id) if Instant::now() > deadline => return Err(Obstacle::Unresponsive(id)),
-                _ => thread::sleep(STOP_POLL),
+                _ => EXPECTED.store(others, SeqCst),
+            }
+            let arrived = ARRIVED.load(SeqCst);
+            if arrived < others {
+                _ = futex::wait(&ARRIVED, futex::Flags::PRIVATE, arrived, Some(&STOP_POLL));
             }
         }
     }
@@ -219,9 +268,8 @@ impl<'a> Stopped<'a> {
             }
             GLIBC_HANDLER.store(theirs.handler, SeqCst);
             let flags = (theirs.flags | libc::SA_RESTART as usize) & !(libc::SA_ONSTACK as usize);
-            // The kernel ends a process that has SIGSYS blocked as one of its calls is caught, such as the return.
-            let mask = !(1 << (libc::SIGSYS - 1));
-            let ours = SignalAction { handler: handle_signal as *const () as usize, flags, mask, ..theirs };
+            let (handler, mask) = (handle_signal as *const () as usize, sys::BLOCKED_IN_PAUSE);
+            let ours = SignalAction { handler, flags, mask, ..theirs };
             // SAFETY: the handler takes no lock, and returns through glibc's restorer.
             unsafe { ours.install(STOP_SIGNAL) };
             self.glibc_action = Some(theirs);
@@ -264,9 +312,12 @@ impl<'a> Stopped<'a> {
     }
 
     fn wait_of(&self, parked: &Parked) -> Option<Wait> {
-        let (_, wait) = self.asked.iter().find(|(id, _)| *id == parked.registration.id)?;
+        let (_, seen) = self.asked.iter().find(|(id, _)| *id == parked.registration.id)?;
         // SAFETY: the frame is on the stack of a thread that is stopped.
-        wait.filter(|wait| wait.was_interrupted(unsafe { &*parked.frame }))
+        let frame = unsafe { &*parked.frame };
+        let former = || self.former.iter().find(|(id, _)| *id == parked.registration.id)?.1;
+        let is_there = |wait: &Wait| wait.was_interrupted(frame);
+        seen.filter(is_there).or_else(|| former().filter(is_there)).or_else(|| Wait::shown_by(frame))
     }
 
     /// The thread whose place the restoring one takes. That is the main thread, since a process whose first thread
@@ -298,15 +349,23 @@ impl Drop for Stopped<'_> {
             // SAFETY: it is what was there before.
             unsafe { action.install(STOP_SIGNAL) };
         }
+        let (process, pending) = (std::process::id(), sys::pending_signals());
         // SAFETY: each is valid until it is released, which is the last thing done to it.
         while let Some(parked) = unsafe { next.as_ref() } {
             next = parked.next.load(SeqCst);
-            if let Some(wait) = self.wait_of(parked) {
+            let wait = self.wait_of(parked);
+            self.asked.iter_mut().filter(|(id, _)| *id == parked.registration.id).for_each(|asked| asked.1 = wait);
+            if let Some(wait) = wait {
                 // SAFETY: the thread is still stopped, and was in this wait.
                 unsafe { wait.continue_in(&mut *parked.frame, self.clock_jump_ns) };
+                parked.was_waiting.store(true, SeqCst);
+                if parked.registration.id as u32 == process {
+                    parked.missed_signals.store(pending, SeqCst);
+                }
             }
             parked.set_state(RELEASED);
         }
+        *FORMER_WAITS.lock().unwrap_or_else(PoisonError::into_inner) = mem::take(&mut self.asked);
     }
 }
 

@@ -2,8 +2,13 @@
 
 #![cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 
+mod cuts;
 mod descriptors;
 mod format;
 mod memory;
+mod sockets;
 mod support;
 mod threads;
+
+#[global_allocator]
+static ALLOCATOR: upwell_snapshot::Allocator<std::alloc::System> = upwell_snapshot::Allocator(std::alloc::System);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
-use upwell_snapshot::{Captured, Declined, Options, Refused, Resumed, Written};
+use upwell_snapshot::{Captured, Cut, Cutter, Declined, Figures, Options, Refused, Resumed, Tracking, Written};
 
 const ALONE: &str = "UPWELL_TEST_ALONE";
 /// What a restored process exits with, if its checks have passed.
@@ -76,8 +76,10 @@ pub fn why_declined(folder: &Path) -> String {
 pub fn become_image(paths: &[&Path], note: &[u8], pass: &[i32]) -> Refused {
     let images: Vec<_> = paths.iter().map(|path| fs::read(path).unwrap()).collect();
     // SAFETY: the test made them.
-    unsafe { upwell_snapshot::restore(&images.iter().map(Vec::as_slice).collect::<Vec<_>>(), None, &[], note, pass) }
-        .unwrap_err()
+    unsafe {
+        upwell_snapshot::restore(&images.iter().map(Vec::as_slice).collect::<Vec<_>>(), &[], None, &[], note, pass)
+    }
+    .unwrap_err()
 }
 
 #[track_caller]
@@ -92,7 +94,7 @@ pub fn assert_resumes(paths: &[&Path]) {
 
 pub fn trial(images: &[&[u8]]) -> Result<(), Refused> {
     // SAFETY: the test made them.
-    unsafe { upwell_snapshot::try_restore(images) }?.wait().map(drop)
+    unsafe { upwell_snapshot::try_restore(images, &[]) }?.wait().map(drop)
 }
 
 /// Bytes that do not compress.
@@ -109,4 +111,59 @@ pub fn map(bytes: usize, flags: i32, descriptor: i32) -> &'static mut [u8] {
         assert_ne!(start, libc::MAP_FAILED);
         std::slice::from_raw_parts_mut(start.cast(), bytes)
     }
+}
+
+/// A chain whose base and deltas are files in a folder.
+pub struct Chain<'a> {
+    pub cutter: Cutter,
+    pub folder: &'a Path,
+    pub count: usize,
+    pub options: Options<'a>,
+}
+
+impl<'a> Chain<'a> {
+    pub fn begin(folder: &'a Path, tracking: Tracking, options: Options<'a>) -> Self {
+        (0..deltas(folder).len()).for_each(|number| fs::remove_file(folder.join(format!("delta-{number}"))).unwrap());
+        let mut cutter = Cutter::new(tracking);
+        cutter.begin(&[&capture(&folder.join("base"), &options, drop).unwrap().index]).unwrap();
+        Chain { cutter, folder, count: 0, options }
+    }
+
+    /// In a process restored from this cut, it runs the checks and exits.
+    pub fn cut(&mut self, check_resumed: impl FnOnce()) -> Figures {
+        // SAFETY: nothing is left out.
+        match unsafe { self.cutter.cut(&self.options, &[]) }.unwrap() {
+            Cut::Taken(delta) => {
+                keep(self.folder, self.count, delta.bytes);
+                self.count += 1;
+                delta.figures
+            }
+            Cut::Resumed(_) => {
+                check_resumed();
+                // SAFETY: it only ends the process.
+                unsafe { libc::_exit(RESUMED) }
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_resumes(&self) {
+        assert_ends_resumed(|| become_chain(self.folder, &[]));
+    }
+}
+
+pub fn keep(folder: &Path, number: usize, delta: &[u8]) {
+    fs::write(folder.join("draft"), delta).unwrap();
+    fs::rename(folder.join("draft"), folder.join(format!("delta-{number}"))).unwrap();
+}
+
+pub fn deltas(folder: &Path) -> Vec<Vec<u8>> {
+    (0..).map_while(|number| fs::read(folder.join(format!("delta-{number}"))).ok()).collect()
+}
+
+pub fn become_chain(folder: &Path, pass: &[i32]) -> Refused {
+    let (base, deltas) = (fs::read(folder.join("base")).unwrap(), deltas(folder));
+    let deltas: Vec<_> = deltas.iter().map(Vec::as_slice).collect();
+    // SAFETY: the test made them.
+    unsafe { upwell_snapshot::restore(&[&base], &deltas, None, &[], &[], pass) }.unwrap_err()
 }

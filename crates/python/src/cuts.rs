@@ -1,0 +1,125 @@
+//! Chains of deltas that go on from an image: see the `snapshot` crate.
+
+use std::ffi::c_int;
+use std::slice;
+
+use pyo3::exceptions::PyBufferError;
+use pyo3::types::PyDict;
+use pyo3::{ffi, prelude::*};
+use upwell_interpose::exempt;
+use upwell_snapshot::{Chain, Cut, Index, Tracking};
+
+use crate::images::{Buffers, Resumed, declined, options_of, refused};
+
+#[pyclass(module = "upwell._native")]
+pub struct Cutter {
+    cutter: upwell_snapshot::Cutter,
+    /// Of its last delta.
+    views: usize,
+}
+
+impl Cutter {
+    fn unviewed(&mut self) -> PyResult<&mut upwell_snapshot::Cutter> {
+        let is_viewed = || PyBufferError::new_err("there is still a view of its last delta");
+        (self.views == 0).then_some(&mut self.cutter).ok_or_else(is_viewed)
+    }
+}
+
+#[pyclass(module = "upwell._native", frozen, get_all)]
+pub struct Delta {
+    size: usize,
+    has_new_needs: bool,
+    pause_s: f64,
+    stopping_s: f64,
+    survey_s: f64,
+    pages_s: f64,
+    compared_pages: usize,
+    changed_pages: usize,
+}
+
+#[pymethods]
+impl Cutter {
+    #[new]
+    #[pyo3(signature = (*, compares_all = false))]
+    fn new(compares_all: bool) -> Self {
+        let tracking = if compares_all { Tracking::Scan } else { Tracking::Faults };
+        Cutter { cutter: upwell_snapshot::Cutter::new(tracking), views: 0 }
+    }
+
+    fn begin(&mut self, py: Python, indexes: Vec<Bound<PyAny>>) -> PyResult<()> {
+        self.unviewed()?.begin(&Buffers::of(&indexes)?.slices()).map_err(|why| declined(py, why))
+    }
+
+    fn end(&mut self) -> PyResult<()> {
+        self.unviewed().map(upwell_snapshot::Cutter::end)
+    }
+
+    #[getter]
+    fn has_base(&self) -> bool {
+        self.cutter.has_base()
+    }
+
+    #[getter]
+    fn chain_bytes(&self) -> usize {
+        self.cutter.chain_bytes()
+    }
+
+    #[getter]
+    fn requirements(&self) -> Option<Vec<u8>> {
+        self.cutter.requirements().map(|requirements| requirements.encode())
+    }
+
+    unsafe fn __getbuffer__(this: Bound<Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
+        let mut own = this.try_borrow_mut()?;
+        let delta = own.cutter.last_delta();
+        let (start, bytes) = (delta.as_ptr().cast_mut().cast(), delta.len() as isize);
+        // SAFETY: the view is read-only and keeps this alive, and nothing changes the delta while there is one.
+        if unsafe { ffi::PyBuffer_FillInfo(view, this.as_ptr(), start, bytes, 1, flags) } != 0 {
+            return Err(PyErr::fetch(this.py()));
+        }
+        own.views += 1;
+        Ok(())
+    }
+
+    unsafe fn __releasebuffer__(&mut self, _view: *mut ffi::Py_buffer) {
+        self.views -= 1;
+    }
+
+    /// It keeps the interpreter's lock, and runs no Python.
+    #[pyo3(signature = (attachment = &[][..], **options))]
+    pub fn cut<'py>(
+        &mut self,
+        py: Python<'py>,
+        attachment: &[u8],
+        options: Option<&Bound<PyDict>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let options = options_of(options)?;
+        let process = std::process::id();
+        let cutter = self.unviewed()?;
+        // SAFETY: the caller answers for what it leaves out.
+        let cut = exempt(|| unsafe { cutter.cut(&options, attachment) });
+        let delta = match cut.map_err(|why| declined(py, why))? {
+            Cut::Taken(delta) => delta,
+            Cut::Resumed(resumed) => return Ok(Bound::new(py, Resumed::of(py, resumed, process))?.into_any()),
+        };
+        let figures = delta.figures;
+        let delta = Delta {
+            size: delta.bytes.len(),
+            has_new_needs: delta.has_new_needs,
+            pause_s: figures.pause.as_secs_f64(),
+            stopping_s: figures.stopping.as_secs_f64(),
+            survey_s: figures.survey.as_secs_f64(),
+            pages_s: figures.pages.as_secs_f64(),
+            compared_pages: figures.compared_pages,
+            changed_pages: figures.changed_pages,
+        };
+        Ok(Bound::new(py, delta)?.into_any())
+    }
+}
+
+#[pyfunction]
+pub fn read_chain(base: Bound<PyAny>, deltas: Vec<Bound<PyAny>>) -> PyResult<(Vec<u8>, Vec<Vec<u8>>)> {
+    let (base, deltas) = (Buffers::of(slice::from_ref(&base))?, Buffers::of(&deltas)?);
+    let chain = Index::read(base.slices()[0]).and_then(|base| Chain::read(&base, &deltas.slices())).map_err(refused)?;
+    Ok((chain.requirements().encode(), chain.attachments().into_iter().map(<[u8]>::to_vec).collect()))
+}

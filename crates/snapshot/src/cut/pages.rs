@@ -1,0 +1,144 @@
+//! Goes over the memory and the carried files of a stopped process, and compares what may have changed.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::ptr;
+
+use super::ledger::{Ledger, extend};
+use super::watch::{Span, State, Watch};
+use crate::capture::Contents;
+use crate::image::changes::{Changes, Page, ZEROS};
+use crate::image::{Region, carried};
+use crate::sys::PAGE_BYTES;
+
+const READ_PAGES: usize = 32;
+
+pub struct Pass<'a> {
+    ledger: &'a mut Ledger,
+    changes: &'a mut Changes,
+    held: Vec<Range<usize>>,
+    buffer: Vec<Page>,
+    pub compared_pages: usize,
+}
+
+impl<'a> Pass<'a> {
+    pub fn new(ledger: &'a mut Ledger, changes: &'a mut Changes) -> Self {
+        Pass { ledger, changes, held: Vec::new(), buffer: vec![ZEROS; READ_PAGES], compared_pages: 0 }
+    }
+
+    /// `unchanged` are ranges that the caller answers for.
+    pub fn memory(
+        &mut self,
+        regions: &[(Region, Contents)],
+        watch: &Watch,
+        unchanged: &[Range<usize>],
+    ) -> io::Result<()> {
+        let (memory, spans) = (File::open("/proc/thread-self/mem")?, find_own(regions, watch)?);
+        let mut rest = &spans[..];
+        for (region, contents) in regions {
+            let Range { start, end } = region.range;
+            rest = &rest[rest.partition_point(|span| span.range.end <= start)..];
+            let within = rest.iter().take_while(|span| span.range.start < end);
+            let within = within.map(|it| Span { range: it.range.start.max(start)..it.range.end.min(end), ..*it });
+            match contents {
+                Contents::Nothing => {}
+                Contents::All => self.copied(&memory, region, unchanged),
+                Contents::Written => {
+                    if within.clone().any(|span| span.state == State::Unwatched) {
+                        watch.register(&region.range);
+                    }
+                    within.for_each(|span| self.own(&memory, region, span, watch));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn own(&mut self, memory: &File, region: &Region, span: Span, watch: &Watch) {
+        extend(&mut self.held, span.range.clone());
+        if span.state == State::Clean && self.ledger.has_cut() {
+            return;
+        }
+        // They are protected first, so that no write can fall between that and the comparison.
+        if watch.is_protecting() && span.state != State::Absent {
+            let mut cold_from = span.range.start;
+            for address in span.range.clone().step_by(PAGE_BYTES).filter(|address| self.ledger.is_hot(*address)) {
+                watch.protect(cold_from..address);
+                cold_from = address + PAGE_BYTES;
+            }
+            watch.protect(cold_from..span.range.end);
+        }
+        if span.state == State::Absent || region.protection as i32 & libc::PROT_READ == 0 {
+            return self.read(memory, span.range.start, span.range, region.file.is_some());
+        }
+        for address in span.range.step_by(PAGE_BYTES) {
+            // SAFETY: the page is there and readable, and every thread that could change that is stopped.
+            let page = unsafe { &*ptr::with_exposed_provenance(address) };
+            self.ledger.compare(address, page, region.file.is_some(), self.changes);
+            self.compared_pages += 1;
+        }
+    }
+
+    /// Memory that others could write with no fault here.
+    fn copied(&mut self, memory: &File, region: &Region, unchanged: &[Range<usize>]) {
+        extend(&mut self.held, region.range.clone());
+        let mut start = region.range.start;
+        for known in unchanged.iter().filter(|it| region.range.start <= it.start && it.end <= region.range.end) {
+            if self.ledger.has_cut() && known.start >= start {
+                self.read(memory, start, start..known.start, false);
+                start = known.end;
+            }
+        }
+        self.read(memory, start, start..region.range.end, false);
+    }
+
+    /// Files must come in the order of their slots. One that is not given is as it was.
+    pub fn file(&mut self, slot: usize, bytes: u64, changed: Option<&File>) {
+        let start = carried::address_of(slot);
+        let range = start..start + (bytes as usize).next_multiple_of(PAGE_BYTES);
+        extend(&mut self.held, range.clone());
+        if let Some(file) = changed {
+            self.read(file, 0, range, true);
+        }
+    }
+
+    /// What cannot be read, the process could not read either. It counts as zeros.
+    fn read(&mut self, from: &File, mut offset: usize, mut range: Range<usize>, has_file: bool) {
+        while !range.is_empty() {
+            let room = self.buffer[..(range.len() / PAGE_BYTES).min(READ_PAGES)].as_flattened_mut();
+            let filled = from.read_at(room, offset as u64).unwrap_or(0);
+            let bytes = filled.max(1).next_multiple_of(PAGE_BYTES);
+            room[filled..bytes].fill(0);
+            for (address, page) in range.clone().step_by(PAGE_BYTES).zip(&self.buffer[..bytes / PAGE_BYTES]) {
+                self.ledger.compare(address, page, has_file, self.changes);
+            }
+            self.compared_pages += bytes / PAGE_BYTES;
+            (range.start, offset) = (range.start + bytes, offset + bytes);
+        }
+    }
+
+    /// Gives the pages that the chain must drop.
+    pub fn finish(self) -> Vec<Range<usize>> {
+        self.ledger.finish(self.held)
+    }
+}
+
+/// In order. It asks about many small regions at once.
+fn find_own(regions: &[(Region, Contents)], watch: &Watch) -> io::Result<Vec<Span>> {
+    const LARGE_BYTES: usize = 4 << 20;
+    let is_large_and_anonymous = |region: &Region| region.file.is_none() && region.range.len() >= LARGE_BYTES;
+    let is_small_gap = |one: &Region, next: &Region| next.range.start - one.range.end < LARGE_BYTES;
+    let go_together = |(one, first): &(Region, Contents), (next, second): &(Region, Contents)| {
+        first == second
+            && is_large_and_anonymous(one) == is_large_and_anonymous(next)
+            && (one.range.end == next.range.start || (watch.skips_gaps() && is_small_gap(one, next)))
+    };
+    let mut spans = Vec::new();
+    for group in regions.chunk_by(go_together).filter(|group| group[0].1 == Contents::Written) {
+        let range = group[0].0.range.start..group[group.len() - 1].0.range.end;
+        watch.find(range, group.iter().any(|(region, _)| !is_large_and_anonymous(region)), &mut spans)?;
+    }
+    Ok(spans)
+}

@@ -1,0 +1,177 @@
+//! Folds an image and its deltas into the process as it was at the last cut.
+
+use std::collections::BTreeMap;
+
+use super::changes::{self, ZEROS};
+use super::delta::{self, Edit, Item, Summary, Tip};
+use super::files::NeededFile;
+use super::{Digest, FileId, Index, Manifest, Requirements, carried, digest, read_pages};
+use crate::Refused;
+use crate::sys::PAGE_BYTES;
+
+/// The deltas that follow an image, checked and unpacked.
+pub struct Chain {
+    bodies: Vec<Vec<u8>>,
+    link: Digest,
+    bytes: usize,
+    /// It has no pages.
+    pub(crate) manifest: Manifest,
+    /// For each of its files.
+    slots: Vec<Option<usize>>,
+}
+
+/// Where a page of the chain goes.
+pub enum Place {
+    Memory(usize),
+    File(FileId, u64),
+}
+
+/// What the deltas have done to a page.
+#[derive(Default)]
+struct History<'a> {
+    has_left_base: bool,
+    changes: Vec<&'a [u8]>,
+}
+
+fn unreadable() -> Refused {
+    Refused::Damaged("a delta cannot be read".into())
+}
+
+fn parse(body: &[u8]) -> Result<(Summary<'_>, &[u8]), Refused> {
+    postcard::take_from_bytes(body).map_err(|_| unreadable())
+}
+
+impl Chain {
+    /// There must be a delta.
+    pub fn read(base: &Index, deltas: &[&[u8]]) -> Result<Self, Refused> {
+        let mut link = base.id.0;
+        let bodies = deltas.iter().map(|delta| delta::unseal(delta, &mut link)).collect::<Result<Vec<_>, _>>()?;
+        let mut items: Vec<&[u8]> = Vec::new();
+        for body in &bodies {
+            let old = std::mem::take(&mut items);
+            for edit in parse(body)?.0.edits {
+                match edit {
+                    Edit::Keep(places) => items.extend(old.get(places).ok_or_else(unreadable)?),
+                    Edit::Add(item) => items.push(item),
+                }
+            }
+        }
+        let (manifest, slots) = assemble(&items).ok_or_else(unreadable)?;
+        let mut chain = Chain { bodies, link, bytes: deltas.iter().map(|delta| delta.len()).sum(), manifest, slots };
+        let changed = chain.histories()?.into_iter().filter(|(_, it)| !it.changes.is_empty()).map(|(at, _)| at);
+        let mut addresses: Vec<usize> = changed.chain(base.manifest.pages.addresses()).collect();
+        addresses.sort_unstable();
+        for region in &mut chain.manifest.regions {
+            let first = addresses.get(addresses.partition_point(|address| *address < region.range.start));
+            region.has_pages &= first.is_some_and(|address| *address < region.range.end);
+        }
+        Ok(chain)
+    }
+
+    pub fn requirements(&self) -> &Requirements {
+        &self.manifest.requirements
+    }
+
+    /// One for each delta, in order.
+    pub fn attachments(&self) -> Vec<&[u8]> {
+        self.bodies.iter().filter_map(|body| Some(parse(body).ok()?.0.attachment)).collect()
+    }
+
+    /// More than the attachments and the tip can come to, when they are encoded.
+    pub(crate) fn max_sequel_bytes(&self, base: &Index) -> usize {
+        const ENTRY_BYTES: usize = 32;
+        // A body has its attachment and its new files.
+        let bodies: usize = self.bodies.iter().map(|body| body.len() + ENTRY_BYTES).sum();
+        let changed_pages = self.histories().map_or(0, |histories| histories.len());
+        PAGE_BYTES + bodies + (base.memory_bytes() / PAGE_BYTES + changed_pages) * ENTRY_BYTES
+    }
+
+    fn histories(&self) -> Result<BTreeMap<usize, History<'_>>, Refused> {
+        let mut histories = BTreeMap::<usize, History>::new();
+        for body in &self.bodies {
+            let (summary, pages) = parse(body)?;
+            for address in summary.dropped.into_iter().flat_map(|range| range.step_by(PAGE_BYTES)) {
+                histories.insert(address, History { has_left_base: true, changes: Vec::new() });
+            }
+            for (address, change) in changes::split(pages).ok_or_else(unreadable)? {
+                let history = histories.entry(address).or_default();
+                if changes::is_whole(change) {
+                    history.has_left_base = true;
+                    history.changes.clear();
+                }
+                history.changes.push(change);
+            }
+        }
+        Ok(histories)
+    }
+
+    /// Gives `place` every page that the process had at the last cut. The first of the images is the base.
+    pub(crate) fn fold(
+        &self,
+        images: &[(Index, &[u8])],
+        mut place: impl FnMut(Place, &[u8]) -> Result<(), Refused>,
+    ) -> Result<Tip, Refused> {
+        let (histories, mut digests) = (self.histories()?, Vec::new());
+        let mut give = |address: usize, pages: &[u8]| {
+            let each = (address..).step_by(PAGE_BYTES).zip(pages.chunks(PAGE_BYTES));
+            digests.extend(each.map(|(address, page)| (address, digest(page))));
+            let Some((slot, offset)) = carried::locate(address) else { return place(Place::Memory(address), pages) };
+            let file = self.slots.iter().position(|it| *it == Some(slot.0)).ok_or_else(unreadable)?;
+            place(Place::File(FileId(file), offset), pages)
+        };
+        let latest = |old: &[u8], history: &History| {
+            let mut page = old.try_into().map_err(|_| unreadable())?;
+            history.changes.iter().try_for_each(|change| changes::apply(change, &mut page)).ok_or_else(unreadable)?;
+            Ok::<changes::Page, Refused>(page)
+        };
+        read_pages(images, |start, pages| {
+            let mut from = 0;
+            for (address, history) in histories.range(start..start + pages.len()) {
+                let offset = address - start;
+                if from < offset {
+                    give(start + from, &pages[from..offset])?;
+                }
+                from = offset + PAGE_BYTES;
+                if !history.has_left_base {
+                    give(*address, &latest(&pages[offset..from], history)?)?;
+                }
+            }
+            if from < pages.len() { give(start + from, &pages[from..]) } else { Ok(()) }
+        })?;
+        for (address, history) in histories.iter().filter(|(_, it)| it.has_left_base && !it.changes.is_empty()) {
+            give(*address, &latest(&ZEROS, history)?)?;
+        }
+        digests.sort_unstable_by_key(|(address, _)| *address);
+        let files = self.manifest.requirements.files.iter().cloned().zip(self.slots.iter().copied()).collect();
+        Ok(Tip { link: self.link, chain_bytes: self.bytes, pages: digests, files })
+    }
+}
+
+fn assemble(items: &[&[u8]]) -> Option<(Manifest, Vec<Option<usize>>)> {
+    let (mut requirements, mut process, mut regions, mut descriptors) = (None, None, Vec::new(), Vec::new());
+    let (mut files, mut slots) = (Vec::<NeededFile>::new(), Vec::new());
+    for item in items {
+        match postcard::from_bytes(item).ok()? {
+            Item::Requirements(it) => requirements = Some(it),
+            Item::File(file, slot) => _ = (files.push(file), slots.push(slot)),
+            Item::Region(region) => regions.push(region),
+            Item::Descriptor(descriptor) => descriptors.push(descriptor),
+            Item::Process { bounds, vdso, first_thread } => process = Some((bounds, vdso, first_thread)),
+        }
+    }
+    let (requirements, (bounds, vdso, first_thread)) = (requirements?.with_files(files), process?);
+    Some((
+        Manifest { requirements, regions, pages: Default::default(), descriptors, bounds, vdso, first_thread },
+        slots,
+    ))
+}
+
+impl Tip {
+    /// Of a chain that is only the first of these images so far. The others must include those that it needs.
+    pub fn of_base(indexes: &[Index]) -> Result<Self, Refused> {
+        let base = indexes.first().ok_or_else(|| Refused::Failed("no image was given".into()))?;
+        let files = base.manifest.requirements.files.iter().zip(0..);
+        let files = files.map(|(file, slot)| (file.clone(), file.is_carried().then_some(slot))).collect();
+        Ok(Tip { link: base.id.0, chain_bytes: 0, pages: super::pages::digests_by_address(indexes)?, files })
+    }
+}

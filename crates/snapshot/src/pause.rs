@@ -1,0 +1,54 @@
+//! The moment at which an image or a cut is taken, and to which a restored process comes back.
+
+use std::ptr;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use crate::arch::Context;
+use crate::process::Settings;
+use crate::restore::Handover;
+use crate::threads::{Parked, Stopped, or_die};
+use crate::{cut, sys};
+
+static RESTORES: AtomicU32 = AtomicU32::new(0);
+
+/// Tells this process from its forks, and from those restored from it, which may happen to have its ID.
+pub fn incarnation() -> (u32, u32) {
+    (std::process::id(), RESTORES.load(SeqCst))
+}
+
+/// Only one thread may stop the others at a time.
+pub fn take_turn() -> MutexGuard<'static, ()> {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub struct Moment {
+    pub first_thread: Context,
+    pub has_threads: bool,
+}
+
+/// Has `during` copy the memory, and then releases the threads. In a process that is restored from that copy, `during`
+/// is cut off, `on_restore` runs before any other thread does, and this gives the address of the handover.
+///
+/// Neither may use the heap, not even for an error.
+pub fn hold(mut others: Stopped, mut during: impl FnMut(&Moment), on_restore: impl FnOnce()) -> Option<usize> {
+    let mask = sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
+    let (settings, me, paused_ns) = (Settings::read(), Parked::this_thread(ptr::null_mut()), sys::monotonic_ns());
+    let first = others.choose_first(&me);
+    let restored = me.suspend(|| during(&Moment { first_thread: first.context(), has_threads: others.carries_any() }));
+    if let Some(handover) = restored {
+        RESTORES.fetch_add(1, SeqCst);
+        on_restore();
+        cut::watch::forget();
+        // SAFETY: this is the restored process, with the memory that it had, and `restore` gave that address.
+        unsafe {
+            or_die(settings.apply());
+            or_die(others.restart(handover, sys::monotonic_ns() - paused_ns));
+            Handover::end_if_trial(handover);
+        }
+    }
+    drop(others);
+    sys::set_signal_mask(mask);
+    restored
+}
