@@ -648,6 +648,46 @@ def replace_signal_handler(number: int, handler: Callable[..., object]) -> None:
     """As `signal.signal`, but it leaves the kernel's action as it is."""
 
 @final
+class Gate:
+    """Holds a worker's outputs back for cuts of its process. See `client::Gate`."""
+
+    def __new__(cls, session: Session) -> Gate: ...
+    @property
+    def changes(self) -> int:
+        """How often a logged change to the outside has left the chain behind."""
+
+    def arm(self) -> None:
+        """From the next output on, each waits for a cut."""
+
+    def open(self) -> None:
+        """Gives up any cut that has been taken, and lets all outputs out without one until `arm`."""
+
+    def exempt_thread(self) -> None:
+        """For one that sees an image to the node, which outputs may be waiting for."""
+
+    def await_need(self) -> bool:
+        """Returns once a cut is wanted, and whether the node has a chain for it."""
+
+    def settle(self, *, is_thorough: bool = False) -> None:
+        """Returns once no output is held, or if it `is_thorough` no request at all."""
+
+    def may_cut(self) -> bool:
+        """Whether the process has nothing left to replay, as far as it knows."""
+
+    def cut(self, capture: Callable[..., Any], args: tuple[Any, ...], options: dict[str, Any], changes: int) -> Any:
+        """Calls `capture`, which must be native, while no other thread can use the session. `send` or `open` follows.
+
+        It adds the session's own to the `options`. If that returns `Resumed`, the session has been taken over by the
+        handover at the front of its note. None if there can be no cut just now, or there have been more `changes`.
+        """
+
+    def send(self, link: Outgoing, *, is_base: bool) -> bool:
+        """Returns whether the node keeps it. The outputs leave either way."""
+
+    def take_deltas(self) -> list[Any]:
+        """For a worker that is to restore a chain."""
+
+@final
 class Capturer:
     """A worker's side of savepoints and of images of its process. See `client::Capturer`."""
 

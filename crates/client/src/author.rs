@@ -70,7 +70,10 @@ impl Author {
         let memory = state.allocate(blob.id, blob.size_bytes);
         drop(state);
         let waited = self.exchange.wait(host, Want::Allocation(blob.id), None).map(drop);
-        let allocation = self.exchange.lock()?.allocations.remove(&blob.id);
+        let mut state = self.exchange.lock()?;
+        let allocation = state.allocations.remove(&blob.id);
+        state.staged.retain(|staged| waited.is_ok() || *staged != blob.id);
+        drop(state);
         waited?;
         blobs.push(host.block(|| {
             let (Some((memory, connection)), Some(Allocation::Granted { offset })) = (memory, allocation) else {

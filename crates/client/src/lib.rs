@@ -28,6 +28,7 @@ pub use values::lease::Ref;
 pub use values::payload::{Incoming, Outcome, Outgoing};
 pub use values::recipe::Recipe;
 pub use worker::capturer::{Capturer, Holdings};
+pub use worker::gate::{Gate, Sealed};
 pub use worker::performer::Performer;
 pub use worker::{Inputs, Worker};
 pub use worker::{footprint, last_words};

@@ -1,6 +1,7 @@
 //! All that the threads of a session share, under one lock: the protocol's state machine, and the sockets that it is
 //! driven with. Nothing here blocks, or calls the host.
 
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use crate::transport::connection::{Connection, Heard, Welcome, breach};
 use crate::transport::memory::Memory;
 use crate::values::lease::Lease;
 use crate::worker::footprint::Footprint;
+use crate::worker::gate;
 use crate::worker::pool::Pool;
 
 /// The submissions of a burst share writes, within these two limits.
@@ -61,13 +63,17 @@ pub struct State {
     /// A saved warning has come, and whoever takes the notices has not yet come back for more.
     pub has_unshown_warning: Arc<AtomicBool>,
     pub allocations: Map<BlobId, Allocation>,
+    /// A worker's blobs that have been given room, and are in no request that has been sent.
+    pub staged: Vec<BlobId>,
     /// Some thread has used the session since the keeper last looked.
     pub is_busy: bool,
     /// The keeper will look again by this time.
     pub keeper_due: Option<Time>,
     pub spinner: Spinner,
     burst: Burst,
-    origin: Instant,
+    origin: (Instant, Time),
+    /// The time on the state machine's clock when its gate was last looked at.
+    gated_at: Time,
     lease: Arc<Lease>,
     alarm: Arc<Alarm>,
 }
@@ -87,11 +93,13 @@ impl State {
             waiters: Waiters::new(bell),
             has_unshown_warning: Arc::default(),
             allocations: Map::default(),
+            staged: Vec::new(),
             is_busy: false,
             keeper_due: None,
             spinner: Spinner::new(SPIN_WINDOW),
             burst: Burst::new(Instant::now()),
-            origin: Instant::now(),
+            origin: (Instant::now(), Time(0)),
+            gated_at: Time(0),
             lease,
             alarm,
         };
@@ -102,11 +110,11 @@ impl State {
 
     /// On the state machine's clock.
     pub fn now(&self) -> Time {
-        Time(0) + self.origin.elapsed()
+        self.origin.1 + self.origin.0.elapsed()
     }
 
     pub fn instant(&self, at: Time) -> Option<Instant> {
-        self.origin.checked_add(at - Time(0))
+        self.origin.0.checked_add(at.max(self.origin.1) - self.origin.1)
     }
 
     /// The state machine, for one who is about to make requests. Chores ride at the front of a write, where the
@@ -163,7 +171,26 @@ impl State {
         let memory = connection.memory.clone()?;
         connection.outbox.push(&ClientFrame::Allocate { blob, size_bytes });
         self.allocations.insert(blob, Allocation::Asked);
+        self.staged.extend((self.session.role == Role::Worker).then_some(blob));
         Some((memory, self.reconnections))
+    }
+
+    /// Whether some thread is in the middle of making a blob, which no other session could name.
+    pub fn is_staging(&self) -> bool {
+        self.staged.iter().any(|blob| !self.session.is_holding(*blob))
+    }
+
+    /// In a process that has been restored from a cut. Its threads may be asleep on the connection that it had.
+    pub fn go_on_with(&mut self, connection: Connection) -> io::Result<()> {
+        self.waiters.bell.renew()?;
+        self.former_memories.extend(self.memory().as_ref().map(Arc::downgrade));
+        (self.node, self.connection) = (connection.welcome.node, Some(connection));
+        // This may be another machine, with another clock.
+        (self.origin, self.burst) = ((Instant::now(), self.gated_at), Burst::new(Instant::now()));
+        (self.pool, self.keeper_due) = (self.pool.restored(), None);
+        self.staged.clear();
+        self.wake_everyone();
+        Ok(())
     }
 
     pub fn note_use(&mut self) {
@@ -175,6 +202,8 @@ impl State {
 
     /// Does all that the state machine asks for. No thread lets go of the lock before this.
     pub fn carry_out(&mut self) {
+        let is_gated = self.session.is_gated();
+        self.session.bypass_gate(is_gated && gate::is_exempt());
         while let Some(output) = self.session.poll_output() {
             match output {
                 Output::Request(request, blobs) => self.push(request, blobs),
@@ -191,6 +220,12 @@ impl State {
                 Output::Warned => self.has_unshown_warning.store(true, Relaxed),
             }
         }
+        if is_gated {
+            self.gated_at = self.now();
+            self.session.bypass_gate(false);
+            self.session.time_gate(self.gated_at);
+            self.wake_satisfied();
+        }
         if let Some(at) = self.session.deadline().filter(|at| self.keeper_due.is_none_or(|due| *at < due)) {
             self.keeper_due = Some(at);
             self.alarm.ring_within(at - self.now());
@@ -200,6 +235,7 @@ impl State {
     fn push(&mut self, request: Request, blobs: Vec<Staged>) {
         let Some(Connection { outbox, .. }) = &mut self.connection else { return };
         for Staged { id, placed_in, bytes } in blobs {
+            self.staged.retain(|staged| *staged != id);
             if placed_in == Some(self.reconnections) {
                 outbox.push(&ClientFrame::Written(id));
             } else {
@@ -299,7 +335,9 @@ impl State {
     pub fn may_lead(&self, want: Want) -> bool {
         match want {
             Want::Order => self.session.work().is_idle(),
-            Want::Notice => false,
+            Want::Notice | Want::Heard(session::Want::Cut | session::Want::CutOrLapse | session::Want::Release) => {
+                false
+            }
             _ => true,
         }
     }

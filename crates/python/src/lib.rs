@@ -5,6 +5,7 @@ mod caller;
 mod capturer;
 mod claims;
 mod cuts;
+mod gate;
 mod host;
 mod images;
 mod inputs;
@@ -46,6 +47,7 @@ mod _native {
         capturer::{Capturer, Holdings},
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         cuts::{Cutter, Delta, read_chain},
+        gate::Gate,
         host::{SessionLost, ShardQuarantinedError},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{

@@ -28,7 +28,10 @@ impl<I: RecordedInputs> Session<I> {
     pub fn begin_capture(&mut self, within: Option<TaskId>) {
         assert_ne!(self.capture, CaptureStage::UnderWay, "a worker has one under way at most");
         self.capture = CaptureStage::UnderWay;
-        self.tell(within, Op::BeginCheckpoint);
+        // Without it the node drops the image, as it must if the order was another node's.
+        if within.is_some() || !self.work.is_answer_void() {
+            self.tell(within, Op::BeginCheckpoint);
+        }
     }
 
     pub fn end_capture(&mut self, capture: Option<Capture>, blobs: Vec<Staged>) {
@@ -50,9 +53,15 @@ impl<I: RecordedInputs> Session<I> {
         self.last_position
     }
 
+    /// Threads may be waiting for the requests that this session has numbered.
+    pub(crate) fn take_over_identity(&mut self, Identity { caller, last_number, last_position }: Identity) {
+        (self.caller, self.last_position) = (caller, last_position);
+        self.requests.last_number = self.requests.last_number.max(last_number);
+    }
+
     /// For a new session, in a process whose image had the session `earlier`.
-    pub fn take_over(&mut self, Identity { caller, last_number, last_position }: Identity, earlier: &Self) {
-        (self.caller, self.requests.last_number, self.last_position) = (caller, last_number, last_position);
+    pub fn take_over(&mut self, identity: Identity, earlier: &Self) {
+        self.take_over_identity(identity);
         (self.work.program_ahead, self.work.is_concurrent) = (earlier.work.program_ahead, earlier.work.is_concurrent);
         if self.work.is_concurrent {
             self.inputs.become_actor(true);

@@ -8,6 +8,7 @@
 //! - Poll each [`Operation`] again once its [`Want`] is met, and write all that is queued before sleeping for that.
 
 mod captures;
+mod gate;
 mod io;
 mod notices;
 mod operation;
@@ -22,6 +23,7 @@ mod work;
 mod worker;
 
 pub use captures::{CaptureStage, Identity};
+pub use gate::Seal;
 pub use io::{Delivery, Fault, NoInputs, Output, RecordedInputs, Staged, Urgency};
 pub use operation::{Operation, Progress, Question, ReadError, Want};
 pub use read::{Get, Got, Wait};

@@ -55,6 +55,14 @@ pub enum Want {
     /// Little enough is unsaved that more may be sent.
     Room,
     Order,
+    /// An output waits for a cut, which could be taken now.
+    Cut,
+    /// The same, or else the chain is behind and could be brought up to date.
+    CutOrLapse,
+    /// No output is held.
+    Release,
+    /// The node has said whether it keeps the last cut.
+    Verdict,
     Notice,
 }
 

@@ -49,7 +49,8 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Checkpointed { is_kept: true } => self.capture = CaptureStage::Kept,
             Reply::Checkpointed { is_kept: false } => self.capture = CaptureStage::Dropped,
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
-            Reply::Cut { .. } | Reply::Deltas(_) => {}
+            Reply::Cut { is_kept } => self.gate.handle_verdict(is_kept),
+            Reply::Deltas(_) => self.work.deltas.extend(deliveries),
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => self.handle_cancel(step),
             Reply::Carrier { value, actors } => self.outputs.push_back(Output::Carrier { value, actors }),

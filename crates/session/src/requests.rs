@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use upwell_protocol::session::{NodeReport, Op, Request};
-use upwell_protocol::{Body, Failure, Map, ShardId, TaskId, Time};
+use upwell_protocol::{Body, Failure, Map, ObjectId, ShardId, TaskId, Time};
 
 use crate::{Delivery, Fault, Output, Staged};
 
@@ -38,6 +38,7 @@ pub struct Requests {
     keeps_requests: bool,
     pub last_number: u64,
     last_confirm: u64,
+    pub last_pin: Option<(u64, ObjectId)>,
     /// Never behind `saved`, and ahead of it only with `memory` durability.
     mirrored: u64,
     saved: u64,
@@ -64,7 +65,8 @@ struct Question {
     ticket: Ticket,
     /// The step whose submission awaits its identity.
     replay_of: Option<TaskId>,
-    repeat: Option<(Op, Time)>,
+    /// What was asked, for which step and when.
+    repeat: Option<(Op, Option<TaskId>, Time)>,
     /// No thread waits for this one in particular.
     is_detached: bool,
 }
@@ -105,7 +107,7 @@ impl Requests {
     }
 
     pub fn ask(&mut self, now: Time, outputs: &mut VecDeque<Output>, within: Option<TaskId>, op: Op) -> Ticket {
-        let repeat = self.keeps_requests.then(|| (op.clone(), now));
+        let repeat = Some((op.clone(), within, now));
         let number = self.send(outputs, within, false, op, Vec::new());
         self.questions.insert(number, Question { repeat, ..Question::new(number) });
         Ticket(number)
@@ -217,16 +219,35 @@ impl Requests {
         }
         let missed = self.unsaved.iter().filter(|kept| kept.request.number > applied);
         outputs.extend(missed.map(|kept| Output::Request(kept.request.clone(), kept.blobs.clone())));
+        self.ask_again(now, outputs);
+        Ok(())
+    }
+
+    pub fn awaits_identity_before(&self, number: u64) -> bool {
+        self.questions.range(..number).any(|(_, question)| question.replay_of.is_some())
+    }
+
+    /// The log has all that was sent before the cut, as it was proposed.
+    pub fn go_on_from_cut(&mut self, now: Time, outputs: &mut VecDeque<Output>) {
+        let proposals = self.questions.extract_if(.., |_, question| question.replay_of.is_some());
+        self.answers.extend(proposals.map(|(_, question)| (question.ticket, Answer::Identity(None))));
+        // Only a pin has a worker told that anything is on the disks.
+        if let Some((_, object)) = self.last_pin.filter(|(number, _)| !self.is_saved(*number)) {
+            self.send(outputs, None, true, Op::Pin(object), Vec::new());
+        }
+        self.ask_again(now, outputs);
+    }
+
+    fn ask_again(&mut self, now: Time, outputs: &mut VecDeque<Output>) {
         self.send(outputs, None, true, Op::Flush, Vec::new());
         for question in mem::take(&mut self.questions).into_values() {
-            let (mut op, asked_at) = question.repeat.clone().expect("a session that resumes keeps its questions");
+            let (mut op, within, asked_at) = question.repeat.clone().expect("only an identity is not asked for");
             if let Op::Wait { timeout: Some(timeout), .. } = &mut op {
                 *timeout = timeout.saturating_sub(now - asked_at);
             }
-            let number = self.send(outputs, None, false, op, Vec::new());
+            let number = self.send(outputs, within, false, op, Vec::new());
             self.questions.insert(number, question);
         }
-        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ use std::mem;
 use upwell_protocol::session::{Notice, Op};
 use upwell_protocol::{CallerId, Failure, ObjectId, TaskId, Time, earliest};
 
+use crate::gate::Gate;
 use crate::notices::Notices;
 use crate::pacing::{LoneSaves, Stride};
 use crate::readiness::Readiness;
@@ -38,6 +39,7 @@ pub struct Session<I = NoInputs> {
     pub(crate) write_by: Option<Time>,
     pub(crate) last_position: u64,
     pub(crate) capture: CaptureStage,
+    pub(crate) gate: Gate,
 }
 
 impl<I: RecordedInputs> Session<I> {
@@ -57,25 +59,29 @@ impl<I: RecordedInputs> Session<I> {
             write_by: None,
             last_position: 0,
             capture: CaptureStage::None,
+            gate: Gate::default(),
         }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        if self.gate.is_idle() { self.outputs.pop_front() } else { self.gate.poll(&mut self.outputs) }
     }
 
     pub fn has_output(&self) -> bool {
-        !self.outputs.is_empty()
+        !self.outputs.is_empty() || self.gate.has_released()
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.work.bundle_ends_at(), self.write_by])
+        earliest([self.work.bundle_ends_at(), self.write_by, self.gate.deadline()])
     }
 
     /// It may be called early too.
     pub fn handle_timeout(&mut self, now: Time) {
         if self.deadline().is_none_or(|deadline| now < deadline) {
             return;
+        }
+        if self.gate.deadline().is_some_and(|deadline| deadline <= now) {
+            self.uncover();
         }
         self.decline_if_late(now);
         self.write(Urgency::Now);
@@ -95,6 +101,10 @@ impl<I: RecordedInputs> Session<I> {
             Want::Arrival => self.requests.has_arrivals(),
             Want::Room => self.requests.has_room(),
             Want::Order => self.work.queued() > 0,
+            Want::Cut => self.gate.is_due(),
+            Want::CutOrLapse => self.gate.is_due() || self.gate.has_lapsed(),
+            Want::Release => self.gate.is_settled(),
+            Want::Verdict => self.gate.has_verdict(),
             Want::Notice => !self.notices.is_empty(),
         }
     }

@@ -247,6 +247,7 @@ impl<I: RecordedInputs> Session<I> {
     pub fn pin(&mut self, context: Context, object: ObjectId) -> Option<Confirmation> {
         let step = self.within(context);
         let number = self.send(step, self.saves, Op::Pin(object), Vec::new());
+        self.requests.last_pin = Some((number, object));
         self.write(Urgency::Now);
         self.saves.then(|| Confirmation::saved(Made { id: object.task, step, number, needs_save: true }))
     }

@@ -96,6 +96,9 @@ pub struct Work {
     cancelled: BTreeSet<TaskId>,
     /// A concurrent actor's account of the turns that the node has yet to hear of.
     pub(crate) turns: Vec<u8>,
+    pub(crate) deltas: Vec<Delivery>,
+    /// An order to take a checkpoint is being carried out. It is void if the process has been restored since.
+    is_checkpoint_order_void: Option<bool>,
 }
 
 impl Work {
@@ -190,6 +193,7 @@ impl Work {
         let order = self.orders.pop_front()?;
         self.is_next_bundled = false;
         self.has_past_turns |= matches!(order, Order::Turns { .. });
+        self.is_checkpoint_order_void = matches!(order, Order::Checkpoint(_)).then_some(false);
         if !order.is_task() {
             self.keeps_no_history |= matches!(&order, Order::Run(run, _) if run.spec.keeps_no_history());
             if let Some(actor) = order.spec().filter(|spec| spec.demand().is_some()) {
@@ -222,6 +226,34 @@ impl Work {
         };
         self.steps.insert(id, step);
         self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
+    }
+
+    pub(crate) fn is_answer_void(&self) -> bool {
+        self.is_checkpoint_order_void == Some(true)
+    }
+
+    /// Returns whether it was void.
+    pub(crate) fn end_checkpoint_order(&mut self) -> bool {
+        self.is_checkpoint_order_void.take() == Some(true)
+    }
+
+    /// The steps that are under way, in a fixed order.
+    pub(crate) fn begun(&self) -> Vec<TaskId> {
+        self.steps.keys().copied().collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Whether it is replaying any call that has been answered, or is about to.
+    pub(crate) fn has_finished_steps(&self) -> bool {
+        self.steps.values().any(|step| step.finished)
+            || matches!(self.next_order(), Some(Order::Run(run, _)) if run.finished)
+    }
+
+    /// Drops the orders that the new node will give again.
+    pub(crate) fn go_on_from_cut(&mut self) {
+        self.steps.values_mut().chain(&mut self.background).for_each(|step| step.replaying = false);
+        self.is_checkpoint_order_void = self.is_checkpoint_order_void.map(|_| true);
+        self.cancelled.retain(|step| self.steps.contains_key(step));
+        self.orders.retain(|order| matches!(order, Order::Wake | Order::Turns { .. }));
     }
 
     /// When the oldest step began that could have a savepoint.

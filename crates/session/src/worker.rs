@@ -3,7 +3,7 @@
 use upwell_protocol::session::{Finish, Op};
 use upwell_protocol::{CallerId, TaskId, Time, Value};
 
-use crate::{Order, Output, RecordedInputs, Session, Staged, Urgency};
+use crate::{Delivery, Order, Output, RecordedInputs, Session, Staged, Urgency};
 
 const TURNS_PIECE_BYTES: usize = 256 << 10;
 
@@ -36,6 +36,11 @@ impl<I: RecordedInputs> Session<I> {
     pub fn announce(&mut self, step: Option<TaskId>) {
         self.queue(step, Op::Begin);
         self.write(Urgency::Now);
+    }
+
+    /// Those that came ahead of [`Order::Restore`], in order.
+    pub fn take_deltas(&mut self) -> Vec<Delivery> {
+        std::mem::take(&mut self.work.deltas)
     }
 
     /// Makes [`Order::Wake`] the next order.
@@ -73,6 +78,9 @@ impl<I: RecordedInputs> Session<I> {
 
     /// Answers [`Order::Checkpoint`]. `has_own_handle` says whether the process has a handle to the actor that it is.
     pub fn checkpoint(&mut self, state: Option<Value>, blobs: Vec<Staged>, took_us: u32, has_own_handle: bool) {
+        if self.work.end_checkpoint_order() {
+            return;
+        }
         if state.is_none() && !has_own_handle {
             self.queue(None, Op::Disown);
         }

@@ -138,6 +138,8 @@ class HostedActor:
             session, is_recorded = self._loaded.attachment.session, not self.settings.keeps_no_history
             self.background = Background(session, self.driver, self.cls.__name__, self._past, is_recorded=is_recorded)
             self._past.clear()
+            if is_recorded and not (self.settings.deterministic or self._asks_for_pickles() or process.is_script):
+                self._stage.snapshots.cuts.begin(f"The actor {self.cls.__name__}")
         return self.background
 
     def begin_exit(self) -> None:
@@ -207,10 +209,11 @@ class HostedActor:
         """An image is whole by construction. A pickle may not be, so it is for those who ask, or can have no image."""
         if self._stage.snapshots.obstacle():
             return True
-        if self.settings.checkpoint == "snapshot":
-            return False
-        is_asked = self.settings.checkpoint in ("pickle", "every_call") or any(hasattr(self.cls, it) for it in _HINTS)
-        return is_asked or self._is_held_to_pickles
+        return self._asks_for_pickles() or (self._is_held_to_pickles and self.settings.checkpoint != "snapshot")
+
+    def _asks_for_pickles(self) -> bool:
+        has_hint = self.settings.checkpoint != "snapshot" and any(hasattr(self.cls, it) for it in _HINTS)
+        return has_hint or self.settings.checkpoint in ("pickle", "every_call")
 
     def has_images_with_replies(self) -> bool:
         return self.background is None and not self.settings.keeps_no_history and not self.uses_pickles()

@@ -285,6 +285,14 @@ class Worker:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
         self._orders.finish(results, checkpoint, digest_of)
+        if self.snapshots.cuts.ident:
+            self._await_reply()
+
+    def _await_reply(self) -> None:
+        """Or else a crash in the next call would be counted against this one."""
+        if process.actor and process.actor.background:
+            process.actor.background.end_order()
+        self.snapshots.cuts.gate.settle()
 
     def _count_call(self, function: object, max_calls: int) -> None:
         if max_calls:

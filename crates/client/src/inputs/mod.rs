@@ -166,6 +166,13 @@ impl RecordedInputs for Inputs {
         self.steps.get_mut(&step).map(|inputs| inputs.contents.take_unsent()).unwrap_or_default()
     }
 
+    fn go_on_from_cut(&mut self, begun: &[TaskId]) {
+        // The node will say again what it had said of the others.
+        self.steps.retain(|step, _| begun.contains(step));
+        self.changed.retain(|step| begun.contains(step));
+        begun.iter().for_each(|step| self.advance(*step, |inputs| inputs.has_history = false));
+    }
+
     fn forget(&mut self, step: TaskId) {
         self.has_diverged &= self.is_actor;
         if !self.steps.is_empty() && self.steps.remove(&step).is_some_and(|inputs| inputs.is_listed) {

@@ -261,7 +261,8 @@ impl<'a> Recorder<'a> {
     /// Saves what the thread has read so far, since it is about to change the world by it, or has just done so.
     /// Unless it `waits`, that is only sent to the node.
     pub fn save(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
-        let Some(Session { author, .. }) = self.session() else { return Ok(()) };
+        let Some(session @ Session { author, .. }) = self.session() else { return Ok(()) };
+        crate::Gate(session).uncover(host)?;
         let mut state = author.exchange.open()?;
         let (id, number) = if OwnTape::is_mounted() {
             // Its tape is among the turns, which go ahead of any request.

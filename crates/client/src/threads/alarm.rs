@@ -60,6 +60,15 @@ impl Bell {
         self.0.as_raw_fd()
     }
 
+    /// For a restored process, in which the descriptor is a dud.
+    pub fn renew(&self) -> io::Result<()> {
+        // SAFETY: both are open, and the one that is replaced stays so for its owner.
+        match unsafe { libc::dup3(Bell::new()?.descriptor(), self.descriptor(), libc::O_CLOEXEC) } {
+            -1 => Err(io::Error::last_os_error()),
+            _ => Ok(()),
+        }
+    }
+
     pub fn ring(&self) {
         // This fails only if the counter is full, and then the bell is ringing already.
         _ = rustix::io::write(&self.0, &1u64.to_ne_bytes()).map(crate::worker::footprint::note_write);
@@ -121,11 +130,7 @@ impl Alarm {
     /// For a restored process, in which the descriptor is a dud and the clock may be another machine's.
     pub fn renew(&self) -> io::Result<()> {
         self.due_us.store(NEVER, SeqCst);
-        // SAFETY: both are open, and the one that is replaced stays so for its owner.
-        match unsafe { libc::dup3(Bell::new()?.descriptor(), self.descriptor(), libc::O_CLOEXEC) } {
-            -1 => Err(io::Error::last_os_error()),
-            _ => Ok(()),
-        }
+        self.bell.renew()
     }
 
     /// Call this after leaving the work where the sleeper will find it.

@@ -49,6 +49,11 @@ impl Waiters {
         self.leader.take_if(|leader| *leader == thread);
     }
 
+    /// In a restored process. Its image was taken with no leader.
+    pub fn inherit(&mut self, earlier: &mut Self) {
+        self.asleep.append(&mut earlier.asleep);
+    }
+
     /// Whether this thread is the leader, which it becomes if there is none.
     pub fn try_lead(&mut self, thread: ThreadId) -> bool {
         *self.leader.get_or_insert(thread) == thread

@@ -5,8 +5,11 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use upwell_link::frame::{self, CHUNK_BYTES};
-use upwell_protocol::BlobId;
 use upwell_protocol::wire::{Chunk, ClientFrame};
+use upwell_protocol::{BlobId, INLINE_LIMIT_BYTES};
+
+/// Enough for anything that is inline, and what may have been ahead of it.
+const ERASED_BYTES: usize = 2 * INLINE_LIMIT_BYTES;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -36,6 +39,17 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         self.written == self.current.len() && self.blobs.is_empty() && self.tail.is_empty()
+    }
+
+    /// Zeroes the start of what has been written, if all has.
+    pub fn erase(&mut self) {
+        if self.is_empty() {
+            self.written = 0;
+            for buffer in [&mut self.current, &mut self.tail] {
+                buffer.clear();
+                buffer.spare_capacity_mut().iter_mut().take(ERASED_BYTES).for_each(|byte| _ = byte.write(0));
+            }
+        }
     }
 
     /// Calls `write` once. The outbox must not be empty.

@@ -79,6 +79,14 @@ impl Lease {
         Making(self)
     }
 
+    pub fn is_making(&self) -> bool {
+        self.makings.load(SeqCst) > 0
+    }
+
+    pub fn is_own_actor(&self, id: ObjectId) -> bool {
+        self.own_actor.get() == Some(&id)
+    }
+
     pub fn become_actor(&self, actor: ObjectId) {
         self.own_actor.get_or_init(|| actor);
     }
@@ -88,7 +96,7 @@ impl Lease {
     }
 
     fn new_ref(self: &Arc<Self>, id: ObjectId, counted: bool) -> Ref {
-        let is_own_actor = self.own_actor.get() == Some(&id);
+        let is_own_actor = self.is_own_actor(id);
         if is_own_actor {
             self.own_refs.fetch_add(1, SeqCst);
         }
@@ -183,7 +191,7 @@ impl Lease {
         if abandoned.deadline().is_none() {
             return Vec::new();
         }
-        if self.makings.load(SeqCst) > 0 {
+        if self.is_making() {
             self.alarm.ring_within(MAKING_PATIENCE);
             return Vec::new();
         }

@@ -160,14 +160,16 @@ impl Capturer<'_> {
     /// Before an image is taken. No other thread may be using the session.
     pub fn suspend(self) -> Result<Holdings, Error> {
         self.stop_keeper()?;
-        let exchange = &self.0.author.exchange;
-        let mut state = exchange.open()?;
-        let mut descriptors = vec![exchange.alarm.descriptor(), state.waiters.bell.descriptor()];
+        Ok(self.holdings(&mut *self.0.author.exchange.open()?))
+    }
+
+    pub(super) fn holdings(self, state: &mut State) -> Holdings {
+        let mut descriptors = vec![self.0.author.exchange.alarm.descriptor(), state.waiters.bell.descriptor()];
         state.former_memories.retain(|memory| memory.strong_count() > 0);
         descriptors.extend(state.former_memories.iter().filter_map(|it| it.upgrade()).flat_map(|it| it.descriptors()));
-        let (connection, memory) = local(&state);
+        let (connection, memory) = local(state);
         descriptors.extend(connection.descriptors());
-        Ok(Holdings { refs: self.0.lease.all_refs(), descriptors, ranges: memory.pin(), memory })
+        Holdings { refs: self.0.lease.all_refs(), descriptors, ranges: memory.pin(), memory }
     }
 
     /// Before an image is restored, by a worker that has no step. Returns what [`Capturer::take_over`] is to be given.
@@ -181,30 +183,40 @@ impl Capturer<'_> {
         Ok((codec::encode(&handover), memory.descriptors()))
     }
 
-    /// In the restored process.
-    pub fn take_over(self, handover: &[u8], [socket, memory]: [OwnedFd; 2]) -> Result<(), Error> {
+    /// Returns the connection that has been handed over, and what its lease holds that this process has no use for.
+    pub(super) fn adopt(
+        self,
+        handover: &[u8],
+        [socket, memory]: [OwnedFd; 2],
+    ) -> Result<(Connection, Identity, Vec<ObjectId>), Error> {
         let Handover { welcome, identity, mut held, lent } = codec::decode(handover).map_err(|_| Error::BadPayload)?;
         let Session { author, lease, .. } = self.0;
         let alarm = &author.exchange.alarm;
         alarm.renew()?;
         let mut connection = Connection::adopt(welcome, socket, memory, alarm)?;
         lent.into_iter().for_each(|blob| connection.outbox.push(&ClientFrame::Return(blob)));
+        *author.caller.lock() = identity.caller;
+        // The lease that held these has ended, and only the image has kept them since.
+        lease.releases();
+        let own: Set<_> = lease.held().into_iter().collect();
+        held.retain(|id| !own.contains(id));
+        Ok((connection, identity, held))
+    }
 
+    /// In the restored process.
+    pub fn take_over(self, handover: &[u8], descriptors: [OwnedFd; 2]) -> Result<(), Error> {
+        let (connection, identity, unwanted) = self.adopt(handover, descriptors)?;
+        let Session { author, lease, .. } = self.0;
+        let alarm = &author.exchange.alarm;
         let mut state = author.exchange.lock()?;
         let fresh = State::new(Role::Worker, connection, lease.clone(), alarm.clone(), Bell::new()?);
         let mut earlier = std::mem::replace(&mut *state, fresh);
         state.session.take_over(identity, &earlier.session);
         state.former_memories = [&earlier.former_memories[..], &[Arc::downgrade(&local(&earlier).1)]].concat();
-        state.pool.on_cancel = earlier.pool.on_cancel.take();
-        state.pool.long_steps.listener = earlier.pool.long_steps.listener.take();
-        *author.caller.lock() = identity.caller;
-
-        // The lease that held these has ended, and only the image has kept them since.
-        lease.releases();
-        let own: Set<_> = lease.held().into_iter().collect();
-        held.retain(|id| !own.contains(id));
-        state.session.queue(None, Op::Hold(own.into_iter().collect()));
-        state.session.release(held);
+        state.pool = earlier.pool.restored();
+        state.waiters.inherit(&mut earlier.waiters);
+        state.session.queue(None, Op::Hold(lease.held()));
+        state.session.release(unwanted);
         state.flush();
         drop((state, earlier));
         self.carry_on()

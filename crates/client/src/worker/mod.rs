@@ -3,6 +3,7 @@
 pub mod capturer;
 pub mod effort;
 pub mod footprint;
+pub mod gate;
 pub mod last_words;
 mod long_steps;
 pub mod nudge;

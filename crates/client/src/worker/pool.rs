@@ -25,6 +25,13 @@ pub struct Pool {
 }
 
 impl Pool {
+    /// What is left of it in a restored process.
+    pub fn restored(&mut self) -> Self {
+        let mut pool = Pool { on_cancel: self.on_cancel.take(), ..Pool::default() };
+        pool.long_steps.listener = self.long_steps.listener.take();
+        pool
+    }
+
     /// The worker is about to take this order.
     pub fn handle_order(&mut self, order: &Order) {
         if !order.is_task() {

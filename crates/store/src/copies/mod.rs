@@ -278,6 +278,13 @@ impl Copies {
         primary.map_or(NEVER_SAVED, |(primary, ..)| primary.append(record))
     }
 
+    /// A failure keeps all the records that are appended in a transaction, or none. Nothing may be flushed meanwhile.
+    pub fn set_in_transaction(&mut self, shard: ShardId, is_in_transaction: bool) {
+        if let Some((primary, ..)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
+            primary.set_in_transaction(is_in_transaction);
+        }
+    }
+
     /// Sends and writes the open batch. A long one goes in parts, so a failure may keep only its first records.
     pub fn flush(&mut self, now: Time, shard: ShardId) {
         if let Some((primary, log, _)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading)

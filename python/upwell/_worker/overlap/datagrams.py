@@ -51,6 +51,8 @@ class _Images:
         """With their own addresses and their peers'."""
         self._watches: list[tuple[Any, selectors.SelectorKey]] = []
 
+    needs_rest = True
+
     def before_snapshot(self) -> list[int]:
         if self.received_bytes < _MAX_RECEIVED_BYTES:
             return []

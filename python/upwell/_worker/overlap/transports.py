@@ -98,6 +98,8 @@ class Connections:
             self.open[number].deliver(kind, detail)
         return True
 
+    needs_rest = True
+
     def before_snapshot(self) -> list[int]:
         """An image holds no socket. One that is idle is opened again for its next request.
 

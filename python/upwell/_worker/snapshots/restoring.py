@@ -16,13 +16,15 @@ from upwell._descriptors import out_of_the_way
 from upwell._native import Performer, Recorder, adopt
 from upwell._process import Package, process
 from upwell._worker.inputs import disks
-from upwell._worker.snapshots.writing import TAG, Header
+from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header
 from upwell._worker.templates import NODES_VARIABLES
 
 if TYPE_CHECKING:
     from upwell._native import Capturer, PastTurns, Restore, Resumed, Run, Session
+    from upwell._process import SnapshotHook
 
 _RECHECK_S = 2.0
+_LENGTH_BYTES = 4
 _NODES_VARIABLES = *NODES_VARIABLES, "UPWELL_REPLAY", "HOSTNAME"
 
 
@@ -43,11 +45,11 @@ class _Note(NamedTuple):
 
 
 def is_image(checkpoint: Any) -> bool:
-    return type(checkpoint) is tuple and checkpoint[0] == TAG
+    return type(checkpoint) is tuple and checkpoint[0] in (TAG, CHAIN_TAG)
 
 
 def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: Any, past: list[PastTurns]) -> NoReturn:
-    _, stream, changes, _ = checkpoint
+    tag, stream, changes, _ = checkpoint
     header: Header = pickle.loads(stream)
     taken: set[str] = set()
     if header.packages:
@@ -66,15 +68,13 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         # It would import whatever that user had put there.
         lacks = lacks or [f"{shelf}, which another user has taken" for shelf in sorted(taken) if os.path.lexists(shelf)]
         if not lacks:
-            base: Any = session.get([adopt(header.base)], None)[0]
-            if _errors.is_error(base):
-                raise _errors.exception_of(base)
+            images = changes if tag == CHAIN_TAG else [*changes, *_base_of(session, header)]
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
             handover, descriptors = capturer.hand_over()
             put_back = [each for path in header.outputs for each in disks.absent(path)]
             note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past], put_back)
             try:
-                _native.restore_image([*changes, *base[2]], pickle.dumps(note), descriptors, substitutes)
+                _native.restore_image(images, _encode(note, tag), descriptors, substitutes)
             except _native.ImageRefused as refusal:
                 lacks = [str(refusal)]
             capturer.carry_on()
@@ -87,6 +87,32 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             session.warn_once(order.driver, f"unfit:{header.subject}", warning)
         capturer.report_unfit()
         time.sleep(_RECHECK_S)
+
+
+def _base_of(session: Session, header: Header) -> list[Any]:
+    base: Any = session.get([adopt(header.base)], None)[0]
+    if _errors.is_error(base):
+        raise _errors.exception_of(base)
+    return list(base[2])
+
+
+def _encode(note: _Note, tag: int) -> bytes:
+    """A cut takes over its session before any Python can run, so its handover comes first."""
+    pickled = pickle.dumps(note)
+    return note.session + pickled + len(pickled).to_bytes(_LENGTH_BYTES, "little") if tag == CHAIN_TAG else pickled
+
+
+def note_behind_handover(encoded: bytes) -> _Note:
+    length = int.from_bytes(encoded[-_LENGTH_BYTES:], "little")
+    note: _Note = pickle.loads(encoded[-_LENGTH_BYTES - length : -_LENGTH_BYTES])
+    return note
+
+
+def settle_in(note: _Note, hooks: list[SnapshotHook]) -> None:
+    os.environ.update(note.variables)
+    disks.note_restore(note.put_back)
+    for hook in hooks:
+        hook.after_snapshot(is_restored=True)
 
 
 def come_back(
@@ -103,14 +129,11 @@ def come_back(
             capturer.take_over(note.session, [os.dup(each) for each in resumed.fds])
         for each in resumed.fds:
             os.close(each)
-        os.environ.update(note.variables)
-        disks.note_restore(note.put_back)
         timeline, cpu_ns = clocks
         _native.continue_cpu_clocks(*cpu_ns)
         if timeline:
             Recorder.restore_timeline(timeline)
-        for hook in process.snapshot_hooks:
-            hook.after_snapshot(is_restored=True)
+        settle_in(note, process.snapshot_hooks)
         if process.actor:
             process.actor.note_restored(note.past_turns)
         if step is None:

@@ -7,24 +7,24 @@ from __future__ import annotations
 
 import _thread
 import contextlib
-import fcntl
 import math
 import os
-import re
 import select
 import sys
 import threading
 import time
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 from upwell import _native, _recording
 from upwell._native import Capturer, Noise, Performer, Recorder, SessionLost
-from upwell._process import attached, process, thread
+from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import changes, commands, disks, large_files, locations, made, native_reads
+from upwell._worker.inputs import changes, commands, large_files, locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, scratch, signals, substitutes
+from upwell._worker.snapshots.cuts import Cuts
+from upwell._worker.snapshots.headers import STORE_MAPPINGS, gauges, header_of, is_task_or_script, standard_streams
 from upwell._worker.snapshots.limits import Limits
 from upwell._worker.snapshots.locked_files import LockedFiles
 from upwell._worker.snapshots.machines import Needs
@@ -56,9 +56,6 @@ _QUIET_TASK_S = 60.0
 """Nobody is told that a younger task can have no savepoint."""
 _QUIET_MISHAPS = 4
 """A machine that was asked, or the process that was writing, may just have died."""
-_GAUGES = re.compile(r"/proc/(loadavg|\d+/task/\d+/schedstat)")
-"""What the session reads for its own sake, and opens again."""
-_STORE_MAPPINGS = ["/memfd:upwell"]
 _TURNED_OFF = "snapshots are turned off"
 
 
@@ -73,20 +70,21 @@ class Snapshotter:
         self._pace = Pace()
         self._has_no_pickle = False
         self._pickled_s = self._noise_waits_until_s = 0.0
-        self._is_capturing = self._is_for_noise = False
+        self._is_capturing = self._is_writing = self._is_for_noise = False
         self._step: tuple[bytes, float] | None = None
         """The last that was found to be long, and when."""
         self._update: tuple[bytes, float] | None = None
         """The last task whose native code has updated a file, and when it may next be saved for that."""
         self._made = 0
         """How many IDs the process had made when its history was last cut."""
-        self._streams = _standard_streams()
+        self._streams = standard_streams()
         self.open_files = OpenFiles()
         self.locked_files = LockedFiles()
         self._scratch = scratch.Candidates()
-        process.snapshot_hooks += self.open_files, SharedFiles(self.locked_files), self.locked_files
         self._large_inputs = substitutes.LargeInputs()
-        process.snapshot_hooks += self._large_inputs, Limits(), Pools(), OwnProcess()
+        at_rest = self.open_files, SharedFiles(self.locked_files), self.locked_files, self._large_inputs, Pools()
+        process.snapshot_hooks += *at_rest, Limits(), OwnProcess()
+        self.cuts = Cuts(session, self.obstacle, at_rest)
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
@@ -175,7 +173,7 @@ class Snapshotter:
         with unrecorded(), signals.deferred():
             self._await_writer()
             if process.actor and process.actor.is_replying:
-                _await_threads()
+                _await_threads(self.cuts.ident)
             self.is_in_use = self._has_no_pickle = True
             for _ in range(_FAILURES_BEFORE_PICKLES):  # A machine that was asked may just have died.
                 failures = self._pace.failures
@@ -230,7 +228,7 @@ class Snapshotter:
     def _consider_lost_scratch(self, frame: FrameType | None) -> bool:
         """A task's last savepoint may need a file that a command or native code has just removed."""
         run, is_main = thread.run, threading.current_thread() is threading.main_thread()
-        if run and is_main and _is_task_or_script() and not self._is_capturing and self._scratch.has_lost_native(run):
+        if run and is_main and is_task_or_script() and not self._is_capturing and self._scratch.has_lost_native(run):
             moments.at_next(frame, lambda: self._take_after_update(run))
             return True
         return False
@@ -264,7 +262,7 @@ class Snapshotter:
             return
         if self.obstacle() or Recorder.is_replaying():
             return
-        if _is_task_or_script() and _recording.step_with_secrets == run.id:  # They would reach the disks with it.
+        if is_task_or_script() and _recording.step_with_secrets == run.id:  # They would reach the disks with it.
             return
         self._is_for_noise, began_s = True, time.monotonic()
         try:
@@ -276,7 +274,7 @@ class Snapshotter:
 
     def _take_clear_of_noise(self, run: Run) -> bool:
         Noise.take()
-        for path, _ in Noise.written() if _is_task_or_script() else ():
+        for path, _ in Noise.written() if is_task_or_script() else ():
             made.note(path)  # Or else a savepoint would miss a scratch file that a replay would have made again.
         return self._take_at_once(run)
 
@@ -285,7 +283,7 @@ class Snapshotter:
         run = thread.run
         if run is None:
             return
-        if not _is_task_or_script():
+        if not is_task_or_script():
             self._consider_lost_maps(sys._getframe().f_back)
             return self._consider_release(run, sys._getframe().f_back)
         if self._consider_lost_scratch(sys._getframe().f_back):
@@ -380,6 +378,8 @@ class Snapshotter:
         if cursor is None:  # It has yet to get past its history.
             return False
         subject, self._is_capturing = _subject(run), True
+        self.cuts.pause()
+        self._is_writing = False
         try:
             with unrecorded(), native_reads.unseen():
                 return self._capture(subject, run, cursor, is_rehearsal)
@@ -389,6 +389,8 @@ class Snapshotter:
             return False
         finally:
             self._is_capturing = False
+            if not self._is_writing:
+                self.cuts.carry_on()
 
     def _capture(self, subject: str, run: Run | None, cursor: bytes, is_rehearsal: bool) -> bool:
         if obstacle := self.obstacle():
@@ -419,7 +421,8 @@ class Snapshotter:
             Noise.note_former_pid(pid)
             restoring.come_back(self._session, self.capturer, outcome, clocks, (run, cursor) if run else None)
             self._scratch.put_back()
-            self._streams = _standard_streams()
+            self._streams = standard_streams()
+            self.cuts.begin_again()
             signals.restore_timers(timers)
         elif is_rehearsal:
             os.close(outcome[1])
@@ -434,10 +437,12 @@ class Snapshotter:
             resources = process.actor.resources if process.actor else run.resources if run else {}
             needs = Needs(resources, made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place())
             wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths)
-            header = _header(subject, self._scratch.needed if self._is_for_noise else [], wanted)
+            needed = self._scratch.needed if self._is_for_noise else []
+            header = header_of(subject, needed, wanted, lists_made=is_task_or_script())
             work = self._writing, *outcome, header, needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
-        if self.open_files.maps or (run and _is_task_or_script() and self._scratch.has_native(run)):
+            self._is_writing = True
+        if self.open_files.maps or (run and is_task_or_script() and self._scratch.has_native(run)):
             Noise.set_holds_lock(True)
         self._pace.restart()
         self._made = self.capturer.made
@@ -445,12 +450,13 @@ class Snapshotter:
 
     def _check_threads(self) -> None:
         turns = process.actor.background.turns if process.actor and process.actor.background else None
-        if name := moments.busy_thread([turns.monitor, *(it.ident for it in turns.strands.values())] if turns else ()):
+        parked = [turns.monitor, *(it.ident for it in turns.strands.values())] if turns else []
+        if name := moments.busy_thread([*parked, self.cuts.ident]):
             raise Declined(f"no snapshot holds its thread {name}")
 
     def _fork_image(self, left: list[int]) -> tuple[ImageWriter, int, Holdings] | Resumed:
         """`left` are descriptors that hooks will replace."""
-        base, streams = self._writing.base, _standard_streams()
+        base, streams = self._writing.base, standard_streams()
         with contextlib.ExitStack() as stack:
             file = os.memfd_create("snapshot")
             stack.callback(os.close, file)
@@ -463,11 +469,11 @@ class Snapshotter:
                     file,
                     earlier=[base.contents] if base else [],
                     inherit_fds=[it for it in streams if it in left or streams[it] == self._streams.get(it)],
-                    leave_fds=[it for it in (*left, *holdings.descriptors, *_gauges()) if it not in streams],
+                    leave_fds=[it for it in (*left, *holdings.descriptors, *gauges()) if it not in streams],
                     locked_fds=[it.descriptor for it in self.locked_files.files],
                     updated_files=[*self.locked_files.reopened(), *self.open_files.maps],
                     copied_files=self.open_files.removed_maps,
-                    leave_mappings=_STORE_MAPPINGS,
+                    leave_mappings=STORE_MAPPINGS,
                     copy_ranges=holdings.ranges,
                 )
             finally:
@@ -492,6 +498,7 @@ class Snapshotter:
     ) -> None:
         """`holdings` keeps all that the image refers to alive meanwhile."""
         self._performer.act_for(NO_STEP)  # So its requests enter no history.
+        self.cuts.gate.exempt_thread()
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:
             made.sync(unsynced)
@@ -501,6 +508,9 @@ class Snapshotter:
             pass
         except Exception as reason:
             self._decline(header.subject, run, reason)
+        finally:
+            del holdings, writer
+            self.cuts.carry_on()
 
     def _decline(self, subject: str, run: Run | None, reason: Exception) -> None:
         self._pace.note_failure()
@@ -528,10 +538,10 @@ class Snapshotter:
         self._session.warn_once(run.driver, f"snapshot:{subject}", warning)
 
 
-def _await_threads() -> None:
+def _await_threads(parked: int) -> None:
     """A library's may only just have answered the call, and be on its way back to its wait."""
     deadline_s = time.monotonic() + _THREADS_PATIENCE_S
-    while moments.busy_thread(()) and time.monotonic() < deadline_s:
+    while moments.busy_thread([parked]) and time.monotonic() < deadline_s:
         time.sleep(_WRITER_TICK_S)
 
 
@@ -549,43 +559,3 @@ def _subject(run: Run | None) -> str:
         return f"The task {thread.label}"
     name = process.actor.cls.__name__
     return f"The actor {name}" if run is None or run.kind == "constructor" else f"The method {name}.{thread.label}"
-
-
-def _header(subject: str, needed: list[str], wanted: substitutes.Wanted) -> Header:
-    program = attached().program
-    packages = filter(None, [program.environment.working_dir, *program.environment.modules])
-    archives = [(package.digest, package.archive._id) for package in packages]
-    shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.packages")) else []
-    own = {path: disks.disk_of(path) for path in made.by_this_job()} if _is_task_or_script() else {}
-    return Header(subject, program.job, archives, shelves, _outputs(), own, needed, wanted)
-
-
-def _is_task_or_script() -> bool:
-    return process.actor is None or process.is_script
-
-
-def _outputs() -> list[str]:
-    paths = [os.readlink("/proc/self/cwd")]
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):
-            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
-                paths.append(os.readlink(f"/proc/self/fd/{descriptor}"))
-    return [path for path in paths if os.path.isabs(path)]
-
-
-def _standard_streams() -> dict[int, Any]:
-    streams = {}
-    for descriptor in 0, 1, 2:
-        with contextlib.suppress(OSError):
-            status = os.fstat(descriptor)
-            streams[descriptor] = status.st_dev, status.st_ino
-    return streams
-
-
-def _gauges() -> list[int]:
-    found = []
-    for name in os.listdir("/proc/self/fd"):
-        with contextlib.suppress(OSError):
-            if _GAUGES.fullmatch(os.readlink(f"/proc/self/fd/{name}")):
-                found.append(int(name))
-    return found

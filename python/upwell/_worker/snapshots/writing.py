@@ -17,6 +17,8 @@ if TYPE_CHECKING:
 
 TAG = 73
 """Of the payload, which tells it from a pickled checkpoint."""
+CHAIN_TAG = 74
+"""The same for the base of a chain of cuts, and for each of its deltas."""
 COPY_COST_S_PER_BYTE = 2e-9
 NOT_KEPT = "the node has not kept the last ones, as happens when disks are nearly full"
 

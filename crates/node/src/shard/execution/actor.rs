@@ -8,9 +8,11 @@ use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
 use super::attempt::Attempt;
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, fallbacks};
+use super::cuts;
 use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
 use super::vitals::Vitals;
+use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Deferred, Ledger, Mark, Sight, Waiter};
 use crate::shard::upkeep::Keeper;
@@ -41,6 +43,10 @@ pub(crate) struct Host {
     pub is_restoring: bool,
     /// Its checkpoint may replace its whole process, which would lose any order that came meanwhile.
     is_from_capture: bool,
+    /// It is restored from its chain.
+    pub is_from_cut: bool,
+    /// The steps from this one on have come since the worker was given the actor.
+    inherited_end: u64,
     /// The next step lacks something, and will be retried when that comes.
     pub stalled: bool,
     read_ahead: ReadAhead,
@@ -126,6 +132,8 @@ impl Host {
             in_flight: VecDeque::new(),
             is_restoring: false,
             is_from_capture: false,
+            is_from_cut: false,
+            inherited_end: 0,
             stalled: false,
             read_ahead: ReadAhead::default(),
             checkpoint: Checkpoint::None,
@@ -157,6 +165,10 @@ impl Host {
     /// Lets the actor's calls overlap if they may, and tells its new worker how they and its threads took turns before.
     pub fn arrange_turns(&mut self, cx: &mut Context, job: &Job, never_sent: Option<u64>) {
         self.max_in_flight.take_if(|_| job.spec().is_concurrent());
+        (self.inherited_end, self.is_from_cut) = (job.indices().end, job.current_chain().is_some());
+        if self.is_from_cut {
+            return;
+        }
         let pieces = job.background().map_or(&[][..], |background| &background.turns);
         if pieces.is_empty() && !self.allows_overlap() {
             return;
@@ -168,6 +180,28 @@ impl Host {
         for pieces in pieces.chunks(TURN_PIECES_PER_ORDER) {
             cx.reply(self.session, Reply::Turns { pieces: pieces.to_vec(), skipped: std::mem::take(&mut skipped) });
         }
+    }
+
+    /// Its process has all the finished calls in it, and all that its background has done.
+    pub fn go_on_from_cut(&mut self, job: &Job) {
+        let end = job.indices().end;
+        (self.inherited_end, self.scripted, self.first_new, self.background_replayed) = (end, end, end, None);
+    }
+
+    /// Whether its worker has repeated all the finished calls, and all that its background had made.
+    pub fn has_caught_up(&self, job: &Job) -> bool {
+        let is_finished = |index| job.step(index).is_some_and(|step| matches!(step.progress, Progress::Finished(_)));
+        let Some(next) = self.next.filter(|_| !self.is_restoring) else { return false };
+        (self.is_from_cut || !(next..self.inherited_end).any(is_finished))
+            && self.background_replayed.as_ref().is_none_or(Matcher::is_done)
+    }
+
+    /// Whether the step needs no order: it is never to run, or else the process that was restored has it already.
+    fn passes_over(&self, job: &Job, index: u64) -> bool {
+        let is_in_cut = || !job.is_open(index) || self.in_flight.contains(&StepId { job: self.job, index });
+        job.step(index).is_some_and(|step| {
+            step.progress == Progress::Skipped || (self.is_from_cut && index < self.inherited_end && is_in_cut())
+        })
     }
 
     pub fn first_never_sent(&self) -> u64 {
@@ -199,7 +233,7 @@ impl Host {
         let next = self.next.or_else(|| self.restore(cx, ledger))?;
         let job = ledger.tables().job(self.job)?;
         let mut index = next.max(job.indices().start);
-        while job.step(index).is_some_and(|step| step.progress == Progress::Skipped) {
+        while !self.is_being_replaced() && self.passes_over(job, index) {
             index += 1;
         }
         self.next = Some(index);
@@ -268,6 +302,9 @@ impl Host {
 
     /// Gives the worker the last checkpoint, if there is one. Returns the index of the step that follows it.
     fn restore(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<u64> {
+        if self.is_from_cut {
+            return self.restore_chain(cx, ledger);
+        }
         let job = ledger.tables().job(self.job)?;
         let actor = job.actor.as_ref().expect("only actors are hosted");
         let savepoint = job.savepoint().map(|(index, savepoint)| (index, &savepoint.state));
@@ -297,6 +334,22 @@ impl Host {
         self.schedule.note_checkpoint(cx.now, cost);
         self.vitals.note_restore(cx, ledger.tables().job(self.job)?);
         Some(first)
+    }
+
+    fn restore_chain(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<u64> {
+        self.stalled = true;
+        if ledger.tables().job(self.job)?.current_chain().is_none() {
+            // A call has been skipped since, and this worker has not been told of the turns that a replay needs.
+            cx.outbox.push(Output::Dismiss(self.session));
+            return None;
+        }
+        let chain = cuts::fetch(cx, ledger, self.job).ok()??;
+        let job = ledger.tables().job(self.job)?;
+        chain.send(cx, job, self.session, self.gpus.clone());
+        (self.stalled, self.is_restoring, self.is_from_capture) = (false, true, true);
+        (self.covered, self.schedule.may_take_image) = (job.indices().start, true);
+        self.vitals.note_restore(cx, job);
+        Some(self.covered)
     }
 
     pub fn handle_finished(&mut self, now: Time, step: StepId, effort: Effort, checkpoint: Option<&Value>) {

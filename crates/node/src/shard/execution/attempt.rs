@@ -122,6 +122,12 @@ impl Attempt {
         }
     }
 
+    /// Its process has been restored in the middle of it, and has nothing to repeat.
+    pub fn go_on_from_cut(&mut self, outputs: u64, items: u32) {
+        (self.outputs, self.items, self.is_resumed) = (outputs, items, true);
+        (self.replaying, self.is_behind, self.matcher) = (false, false, Matcher::default());
+    }
+
     fn must_keep_order(&self, step: &Step) -> bool {
         step.spec.deterministic && !self.has_threads
     }

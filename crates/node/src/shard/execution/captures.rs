@@ -4,10 +4,10 @@ use upwell_protocol::session::Reply;
 use upwell_protocol::{Body, Placement, Purpose, SessionId, TaskId};
 use upwell_store::tables::{Prefix, Record, StepId};
 
-use super::bundle;
 use super::checkpoints::{Point, fallbacks};
 use super::executor::Executor;
-use crate::Output;
+use super::interruptions::Interruptions;
+use super::{bundle, cuts};
 use crate::context::Context;
 use crate::shard::log::{Ledger, Waiter};
 use crate::shard::upkeep::Keeper;
@@ -73,6 +73,9 @@ pub(crate) fn advance(
 /// Gives a task's savepoint to a worker. Returns false if the task must go on waiting for one.
 pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) -> bool {
     let job = ledger.tables().job(id).expect("it is being staffed");
+    if job.has_chain() {
+        return restore_task_from_chain(cx, ledger, executor, id);
+    }
     let (spec, state) = (job.spec().without_arguments(), job.savepoint().expect("it has one").1.state.clone());
     let has_fallback = job.has_fallback();
     let tenant = job.demand().tenant;
@@ -99,23 +102,42 @@ pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut
     true
 }
 
+fn restore_task_from_chain(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) -> bool {
+    let Ok(fetched) = cuts::fetch(cx, ledger, id) else {
+        executor.staffing.release(id);
+        return true;
+    };
+    let Some((chain, job)) = fetched.zip(ledger.tables().job(id)) else { return false };
+    let Some(worker) = executor.staffing.claim_unused(id, job.demand().tenant) else { return false };
+    executor.restoring.insert(worker, id);
+    executor.testimony.hand_over(worker);
+    chain.send(cx, job, worker, executor.staffing.local.gpus_of(id));
+    true
+}
+
 pub(crate) fn handle_restored(
     cx: &mut Context,
     ledger: &mut Ledger,
     keeper: &mut Keeper,
     executor: &mut Executor,
+    interruptions: &mut Interruptions,
     worker: SessionId,
 ) {
     if let Some(host) = executor.host_on(worker) {
-        host.is_restoring = false;
-        let actor = host.job;
+        let (actor, is_from_cut) = (host.job, std::mem::take(&mut host.is_restoring) && host.is_from_cut);
+        if is_from_cut && !cuts::resume_actor(cx, ledger, executor, actor) {
+            return interruptions.silence(worker);
+        }
         return executor.pump(cx, ledger, keeper, actor);
     }
     let Some(&id) = executor.restoring.get(&worker) else { return };
-    if ledger.tables().job(id).is_none() {
-        return cx.outbox.push(Output::Dismiss(worker));
-    }
+    let Some(job) = ledger.tables().job(id) else { return interruptions.silence(worker) };
     executor.restoring.remove(&worker);
+    if let Some(begun) = job.current_chain().and_then(|chain| chain.begun.first()) {
+        executor.begin_task(cx.now, ledger, id, worker, Default::default());
+        executor.attempts.entry(id).and_modify(|attempt| attempt.go_on_from_cut(begun.outputs, job.yielded(0)));
+        return;
+    }
     let step = StepId { job: id, index: 0 };
     bundle::prepare_replay(cx, ledger, worker, step);
     cx.reply(worker, Reply::Run(bundle::order(ledger, step, Vec::new(), Vec::new())));

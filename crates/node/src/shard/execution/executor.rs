@@ -20,7 +20,7 @@ use super::pooling::Pooling;
 use super::recording::record_crash;
 use super::staffing::Staffing;
 use super::vitals::Vitals;
-use super::{bundle, captures, carriers, outcome};
+use super::{bundle, captures, carriers, cuts, outcome};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Sight, Waiter};
@@ -239,6 +239,7 @@ impl Executor {
 
     /// Returns false if the job must go on waiting for a worker.
     fn staff(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, id: TaskId) -> bool {
+        cuts::drop_if_behind(cx, ledger, id);
         // What a job read before it moved stayed behind. Asked for one by one, each would cost a replay two letters.
         let held = ledger.tables().job(id).into_iter().flat_map(Job::held_by_steps);
         let left_behind: Vec<_> = held.take(MAX_FETCHED_AHEAD).collect();
@@ -271,7 +272,7 @@ impl Executor {
         if job.crashes() > 0 {
             self.staffing.require_new_worker(cx.now, id);
         }
-        if job.is_captured() {
+        if job.is_captured() || job.has_chain() {
             return captures::restore_task(cx, ledger, self, id);
         }
         let (needs, sight) = (job.spec().needs.clone(), Sight::of_arguments(job.spec(), job.spec()));

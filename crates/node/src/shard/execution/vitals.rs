@@ -29,6 +29,7 @@ impl Vitals {
             return Vitals::default();
         }
         let first = job.savepoint().map_or(job.indices().start, |(index, _)| index);
+        let first = if job.current_chain().is_some() { job.indices().end } else { first };
         let steps = (first..job.indices().end).filter_map(|index| job.step(index));
         let steps = steps.filter(|step| matches!(step.progress, Progress::Finished(_))).count() as u64;
         Vitals { recovery: Some(Recovery { since: cx.now, steps, left: steps }), ..Vitals::default() }

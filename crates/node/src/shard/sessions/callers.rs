@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use upwell_protocol::session::{Op, PutKind, Request};
-use upwell_protocol::{Blob, CallerId, Duration, Lsn, Map, ObjectId, SessionId, TaskId, Time};
+use upwell_protocol::{Blob, CallerId, Duration, Failure, Lsn, Map, ObjectId, SessionId, TaskId, Time};
 
 use crate::shard::log::ProvisionalBlobs;
 
@@ -30,6 +30,8 @@ pub(crate) struct Caller {
     pub welcomed_at: Lsn,
     /// Requests are served in order, and the first of these waits for its blobs to be copied.
     pub backlog: VecDeque<Request>,
+    /// The first of those are ready to be served, each with its refusal, and wait for the rest that a cut covers.
+    pub ready: Vec<Option<Failure>>,
     /// Since when its backlog has been waiting for room on the disks.
     pub short_since: Option<Time>,
     /// Its driver has been told that a reply waits for that.
@@ -57,6 +59,7 @@ impl Caller {
             next_task_time: None,
             welcomed_at: Lsn(0),
             backlog: VecDeque::new(),
+            ready: Vec::new(),
             short_since: None,
             has_told_of_wait: false,
             unrepeatable: None,

@@ -3,6 +3,7 @@
 //! One that goes with a reply may be the only record of what the call did. If every reply has one, the call fails and its
 //! worker goes on: nothing shows what it did until a later checkpoint has been kept. Any other such reply, like what a
 //! step has read, can be refused only by ending the worker. So it waits for longer first.
+//! A cut holds its outputs back while it waits. If it is refused, they are left to the job's history.
 
 use upwell_protocol::session::{Op, PutKind, Request, Warning};
 use upwell_protocol::{Body, CallerId, Duration, Failure, Kind, Lsn, Need, SessionId, Time, Value};
@@ -75,7 +76,7 @@ impl Burst {
     }
 }
 
-/// Rules on the first request of the caller's backlog.
+/// Rules on the first request of the caller's backlog that is not ready yet.
 pub(super) fn rule(
     cx: &mut Context,
     desk: &mut Desk,
@@ -83,7 +84,7 @@ pub(super) fn rule(
     session: SessionId,
     caller: &mut Caller,
 ) -> Ruling {
-    let request = caller.backlog.front_mut().expect("there is a request");
+    let request = &mut caller.backlog[caller.ready.len()];
     let inputs_bytes = if let Op::MayRecord(size_bytes) = request.op {
         size_bytes.min(MAX_ASKED_BYTES)
     } else {
@@ -93,6 +94,14 @@ pub(super) fn rule(
     if !cx.disks.may_lack(size_bytes(&request.op).max(claim_bytes)) {
         caller.short_since = None;
         return Ruling::Serve;
+    }
+    if let Op::Cut(cut) = &request.op {
+        let Some(failure) = shortage_for(cx, desk, &cut.state, Need::Data) else { return Ruling::Serve };
+        if caller.short_since.is_none() {
+            desk.ledger.snapshots.want_room(cx.now);
+        }
+        let is_patient = cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE;
+        return if is_patient { Ruling::Wait } else { Ruling::Refuse(failure) };
     }
     let attempt = desk.executor.attempt(session, request.within).map(|attempt| (attempt.step, attempt.replaying));
     let (tables, is_replaying) = (desk.ledger.tables(), attempt.is_some_and(|(_, replaying)| replaying));
@@ -220,6 +229,7 @@ fn size_bytes(op: &Op) -> u64 {
     match op {
         Op::Submit { spec, .. } => spec.args.len() as u64,
         Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => bytes_of(value),
+        Op::Cut(cut) => bytes_of(&cut.state),
         Op::Yield(yielded) => yielded.item.as_ref().map_or(0, bytes_of),
         Op::Finish(finish) => {
             finish.results.iter().chain(&finish.checkpoint).map(bytes_of).fold(0, u64::saturating_add)

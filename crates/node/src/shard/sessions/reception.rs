@@ -1,7 +1,7 @@
 //! Lets drivers and workers in and out, and passes each one's requests to the desk in order,
 //! as they become safe to serve.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{Notice, Op, Reply, Request};
 use upwell_protocol::{BlobId, CallerId, Durability, Invalid, Purpose, SessionId, Value, Variables};
@@ -13,7 +13,7 @@ use super::quota::{self, Burst, QuotaTimer, Ruling};
 use super::reads::ReadId;
 use super::requests::{Desk, is_repeat};
 use crate::context::Context;
-use crate::shard::execution::recording;
+use crate::shard::execution::{cuts, recording};
 use crate::shard::log::{Deferred, Mark, ProvisionalBlobs, Waiter, retention};
 use crate::shard::upkeep::price;
 use crate::{LastResult, Output};
@@ -45,6 +45,7 @@ fn values_of(request: &Request) -> impl Iterator<Item = &Value> {
     let (values, checkpoint) = match &request.op {
         Op::Put { value, .. } => (std::slice::from_ref(value), None),
         Op::Yield(yielded) => (yielded.item.as_slice(), None),
+        Op::Cut(cut) => (std::slice::from_ref(&cut.state), None),
         Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
         _ => (&[][..], None),
     };
@@ -53,6 +54,14 @@ fn values_of(request: &Request) -> impl Iterator<Item = &Value> {
 
 fn blobs_of(request: &Request) -> Vec<BlobId> {
     values_of(request).filter_map(Value::blob).map(|blob| blob.id).collect()
+}
+
+/// How many requests at the front of a backlog are served together.
+fn batch_size(backlog: &VecDeque<Request>) -> usize {
+    match backlog.front() {
+        Some(Request { op: Op::Cut(cut), .. }) => 1 + cut.requests as usize,
+        _ => 1,
+    }
 }
 
 fn may_be_provisional(cx: &Context, caller: CallerId, value: &Value) -> bool {
@@ -123,7 +132,7 @@ impl Reception<'_> {
             self.desk.keeper.copy_ahead(cx, self.desk.ledger, value);
         }
         caller.backlog.push_back(request);
-        if caller.backlog.len() == 1 {
+        if caller.backlog.len() == batch_size(&caller.backlog) {
             caller.short_since = None;
             self.serve_backlog(cx, session);
         }
@@ -156,17 +165,25 @@ impl Reception<'_> {
                 cx.outbox.push(Output::Close(session));
                 return self.detach(cx, session, true);
             }
-            let Some(request) = caller.backlog.front_mut() else { return };
+            if caller.backlog.len() < batch_size(&caller.backlog) {
+                return;
+            }
+            let place = caller.ready.len();
+            let request = &mut caller.backlog[place];
             if caller.driver && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));
                 return self.detach(cx, session, true);
             }
             let is_repeat = caller.driver && is_repeat(ledger.tables(), caller.id, request);
-            if !is_repeat && let Err(invalid) = admission::check(ledger.tables(), executor, reads, session, request) {
+            let is_checked_later = is_repeat || place > 0;
+            if !is_checked_later
+                && let Err(invalid) = admission::check(ledger.tables(), executor, reads, session, request)
+            {
                 let number = request.number;
                 return self.refuse(cx, session, number, &invalid);
             }
             if let Op::AcceptDormancy(number) = request.op
+                && place == 0
                 && reads.make_dormant(cx.now, ledger, executor, ReadId { session, number })
             {
                 return self.close(cx, session);
@@ -198,7 +215,7 @@ impl Reception<'_> {
                 Ruling::Wait | Ruling::Abort(_) => return self.quota_timer.set(cx.now),
                 Ruling::Refuse(failure) => Some(failure),
             };
-            let (Desk { ledger, executor, keeper, .. }, request) = (&mut self.desk, &caller.backlog[0]);
+            let (Desk { ledger, executor, keeper, .. }, request) = (&mut self.desk, &caller.backlog[place]);
             let may_put_off = || {
                 if caller.driver {
                     caller.may_put_off_copying(&request.op)
@@ -226,10 +243,48 @@ impl Reception<'_> {
                 let others = uncopied.iter().rev().skip(BLOBS_AWAITED);
                 return others.for_each(|blob| ledger.unpark(*blob, Waiter::Session(session)));
             }
+            if matches!(caller.backlog[0].op, Op::Cut(_)) {
+                caller.ready.push(refusal);
+                if caller.ready.len() == batch_size(&caller.backlog) {
+                    cx.copies.set_in_transaction(ledger.shard, true);
+                    self.serve_with_cut(cx, session);
+                    cx.copies.set_in_transaction(self.desk.ledger.shard, false);
+                }
+                continue;
+            }
             let request = caller.backlog.pop_front().expect("it was looked at");
             self.burst.note(cx.now, self.desk.ledger, &request.op);
             self.desk.serve(cx, session, caller.id, caller.driver, request, refusal);
             blobs.into_iter().for_each(|blob| self.desk.keeper.let_go(self.desk.ledger, blob));
+        }
+    }
+
+    /// Serves the requests that a cut covers, and then records that. All of them are ready.
+    fn serve_with_cut(&mut self, cx: &mut Context, session: SessionId) {
+        let caller = self.callers.get(session).expect("its backlog is being served");
+        let (id, refusals) = (caller.id, std::mem::take(&mut caller.ready));
+        let requests: Vec<_> = caller.backlog.drain(..refusals.len()).collect();
+        let blobs: Vec<_> = requests.iter().flat_map(blobs_of).collect();
+        let mut batch = requests.into_iter().zip(refusals);
+        let Some((Request { op: Op::Cut(cut), .. }, refusal)) = batch.next() else { unreachable!("one comes first") };
+        let may_keep = refusal.is_none() && cuts::can_keep(self.desk.ledger, self.desk.executor, session, &cut);
+        let mut flaw = None;
+        for (request, refusal) in batch {
+            let Desk { ledger, executor, reads, .. } = &mut self.desk;
+            if let Err(invalid) = admission::check(ledger.tables(), executor, reads, session, &request) {
+                flaw = Some((request.number, invalid));
+                break;
+            }
+            self.burst.note(cx.now, self.desk.ledger, &request.op);
+            self.desk.serve(cx, session, id, false, request, refusal);
+        }
+        let Desk { ledger, executor, interruptions, keeper, .. } = &mut self.desk;
+        if !interruptions.is_silenced(session) {
+            cuts::record(cx, ledger, executor, session, *cut, may_keep && flaw.is_none());
+        }
+        blobs.into_iter().for_each(|blob| keeper.let_go(ledger, blob));
+        if let Some((number, invalid)) = flaw {
+            self.refuse(cx, session, number, &invalid);
         }
     }
 

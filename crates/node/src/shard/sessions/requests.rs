@@ -16,7 +16,7 @@ use super::pairing::Pairing;
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
 use crate::context::Context;
-use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, captures, judge_background};
+use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, captures, cuts, judge_background};
 use crate::shard::log::{AT_ONCE, Deferred, Ledger, Mark, Sight, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
@@ -86,7 +86,9 @@ impl Desk<'_> {
                 Asker { id, reader: Reader { task: within, sight }, by: By::Step { step, slot: None } }
             }
             None => {
-                let host = self.executor.host_on(session).filter(|_| within == Some(caller.background()));
+                // A process that has been restored from a cut goes on naming it as its first session did.
+                let is_background = within.is_some_and(|id| id == id.caller.background());
+                let host = self.executor.host_on(session).filter(|_| is_background);
                 let living = host.map(|host| host.job).filter(|job| tables.job(*job).is_some_and(|job| !job.is_dead()));
                 let by = living.map_or(lease, |job| By::Step { step: StepId::background(job), slot: None });
                 let sight = if driver { Sight::Driver } else { Sight::Undeclared };
@@ -173,7 +175,10 @@ impl Desk<'_> {
             Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
             Op::Consume { task, count } => self.ledger.commit(cx, Record::Consume { by, task, count }),
             Op::Unrepeatable | Op::AcceptDormancy(_) | Op::Will(_) => {}
-            Op::Flush | Op::Cut(_) | Op::Uncover => {}
+            Op::Flush => {}
+            // One that is among another's requests. Its reception sees to any other.
+            Op::Cut(_) => cx.reply(id.session, Reply::Cut { is_kept: false }),
+            Op::Uncover => cuts::uncover(cx, self.ledger, self.executor, id.session),
 
             Op::Get(objects) => {
                 self.pairing.handle_get(cx.now, id.session, &objects);
@@ -311,7 +316,9 @@ impl Desk<'_> {
                 self.executor.drafts.end(cx, self.ledger, self.keeper, (id.session, lease), capture.map(|it| *it));
                 captures::advance(cx, self.ledger, self.keeper, self.executor, id.session)
             }
-            Op::Restored => captures::handle_restored(cx, self.ledger, self.keeper, self.executor, id.session),
+            Op::Restored => {
+                captures::handle_restored(cx, self.ledger, self.keeper, self.executor, self.interruptions, id.session)
+            }
             Op::Unfit => captures::handle_unfit(cx, self.ledger, self.executor, id.session),
             Op::Exit { .. } if captures::handle_failure(cx, self.ledger, self.executor, id.session) => {}
             Op::Exit { reason } => {

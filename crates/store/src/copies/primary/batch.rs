@@ -17,6 +17,8 @@ pub struct Batch {
     attachments: Vec<BlobId>,
     /// The open entry may name blobs that it has yet to be given, so it must not close.
     is_held_open: bool,
+    /// The records that are being appended must all be kept, or none. So the open entry must not close either.
+    is_in_transaction: bool,
     closed: Vec<Entry>,
     /// What each entry says of the log before it.
     pub saved_index: u64,
@@ -31,6 +33,7 @@ impl Batch {
             open: Vec::new(),
             attachments: Vec::new(),
             is_held_open: false,
+            is_in_transaction: false,
             closed: Vec::new(),
             saved_index,
         }
@@ -42,10 +45,13 @@ impl Batch {
         if will_be_read {
             codec::encode_into(record, &mut self.open);
         }
-        if !self.is_held_open {
-            self.close_entry_if_full();
-        }
+        self.close_entry_if_full();
         self.lsn
+    }
+
+    pub fn set_in_transaction(&mut self, is_in_transaction: bool) {
+        self.is_in_transaction = is_in_transaction;
+        self.close_entry_if_full();
     }
 
     pub fn is_entry_full(&self) -> bool {
@@ -62,7 +68,7 @@ impl Batch {
     }
 
     fn close_entry_if_full(&mut self) {
-        if self.is_entry_full() {
+        if self.is_entry_full() && !self.is_held_open && !self.is_in_transaction {
             self.close_entry();
             self.open.shrink_to(2 * self.entry_bytes);
         }

@@ -143,6 +143,10 @@ impl Primary {
         self.batch.append(record, self.charter.durability != Durability::None)
     }
 
+    pub fn set_in_transaction(&mut self, is_in_transaction: bool) {
+        self.batch.set_in_transaction(is_in_transaction);
+    }
+
     /// Whether there was anything to flush.
     pub fn flush(&mut self, log: &mut Log) -> bool {
         self.batch.flush(log)

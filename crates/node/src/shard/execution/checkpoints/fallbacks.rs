@@ -21,6 +21,10 @@ pub(crate) fn trim(cx: &mut Context, ledger: &mut Ledger, job: TaskId, jobs: usi
 
 /// Returns whether it had one. Its worker is then replaced.
 pub(crate) fn fall_back(cx: &mut Context, ledger: &mut Ledger, job: TaskId) -> bool {
+    if ledger.tables().job(job).is_some_and(|job| job.current_chain().is_some()) {
+        ledger.commit(cx, Record::FallBackFromChain(job));
+        return true;
+    }
     let has_fallback = ledger.tables().job(job).is_some_and(Job::has_fallback);
     if has_fallback {
         ledger.commit(cx, Record::FallBack(job));

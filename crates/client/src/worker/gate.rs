@@ -1,0 +1,190 @@
+//! A worker's side of cuts. One thread waits until an output needs one, stops the process, and sends what it finds.
+//!
+//! Unlike an image at rest, a cut finds the other threads anywhere, even asleep on this session. So the session's lock is
+//! held across it, and a restored process changes its connection in place before any other thread can have that lock.
+
+use std::cell::Cell;
+use std::os::fd::OwnedFd;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use upwell_protocol::{Body, Digest};
+use upwell_session::{self as session, Delivery, Seal};
+
+use super::capturer::{Capturer, Holdings};
+use crate::threads::exchange::Locked;
+use crate::threads::waiters::Want;
+use crate::{Error, Host, Outgoing, Recorder, Session};
+
+/// A chain that is behind waits this long for an output, which would need another cut anyway.
+const LAPSE_PATIENCE: Duration = Duration::from_millis(20);
+/// How long a cut waits for a moment at which no thread is in the middle of writing a blob, and how often it looks.
+const STAGING_PATIENCE: Duration = Duration::from_secs(3);
+const STAGING_TICK: Duration = Duration::from_micros(200);
+
+thread_local! {
+    static IS_EXEMPT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the calling thread is seeing an image to the node, which outputs may be waiting for.
+pub(crate) fn is_exempt() -> bool {
+    IS_EXEMPT.get()
+}
+
+#[derive(Clone, Copy)]
+pub struct Gate<'a>(pub &'a Session);
+
+/// No other thread can use the session while this lasts.
+pub struct Frozen<'a> {
+    session: &'a Session,
+    state: Locked<'a>,
+    timeline: Bytes,
+    may_have_more: bool,
+    sealed: Sealed,
+}
+
+/// A cut that the gate is waiting for.
+pub struct Sealed {
+    seal: Seal,
+    pub holdings: Holdings,
+}
+
+impl<'a> Gate<'a> {
+    pub fn arm(self) -> Result<(), Error> {
+        self.0.author.exchange.open().map(|mut state| state.session.arm_gate())
+    }
+
+    pub fn open(self) -> Result<(), Error> {
+        self.0.author.exchange.open().map(|mut state| state.session.open_gate())
+    }
+
+    /// Ahead of a change to the outside that is logged. No cut from before it is used once this has returned.
+    pub(crate) fn uncover(self, host: &impl Host) -> Result<(), Error> {
+        let mut state = self.0.author.exchange.open()?;
+        state.session.uncover();
+        let is_settled = state.session.is_met(session::Want::Release);
+        drop(state);
+        if is_settled { Ok(()) } else { self.settle(host, false) }
+    }
+
+    pub fn changes(self) -> Result<u64, Error> {
+        Ok(self.0.author.exchange.open()?.session.changes())
+    }
+
+    /// As [`is_exempt`], for the rest of the calling thread's life.
+    pub fn exempt_thread(self) {
+        IS_EXEMPT.set(true);
+        self.0.begin_batch();
+    }
+
+    /// Returns once a cut is wanted, and whether that may be a delta.
+    pub fn await_need(self, host: &impl Host) -> Result<bool, Error> {
+        let exchange = &self.0.author.exchange;
+        loop {
+            drop(exchange.wait(host, Want::Heard(session::Want::CutOrLapse), None)?);
+            let until = Some(Instant::now() + LAPSE_PATIENCE);
+            let mut state = exchange.wait(host, Want::Heard(session::Want::Cut), until)?;
+            state.session.ask_for_cut();
+            if state.session.is_met(session::Want::Cut) {
+                return Ok(state.session.has_chain());
+            }
+        }
+    }
+
+    /// Returns once nothing is held. With `is_thorough` that goes for what no output has needed yet too.
+    pub fn settle(self, host: &impl Host, is_thorough: bool) -> Result<(), Error> {
+        let exchange = &self.0.author.exchange;
+        let mut state = exchange.open()?;
+        if is_thorough {
+            state.session.ask_for_cut();
+        }
+        drop(state);
+        exchange.wait(host, Want::Heard(session::Want::Release), None).map(drop)
+    }
+
+    pub fn may_cut(self) -> Result<bool, Error> {
+        Ok(self.0.author.exchange.open()?.session.may_cut())
+    }
+
+    /// Waits until every blob that has an ID of this session's is in a request. Returns false if that takes too long.
+    pub fn await_blobs(self, host: &impl Host) -> Result<bool, Error> {
+        let began = Instant::now();
+        while self.0.author.exchange.open()?.is_staging() {
+            if began.elapsed() > STAGING_PATIENCE {
+                return Ok(false);
+            }
+            host.block(|| thread::sleep(STAGING_TICK));
+        }
+        Ok(true)
+    }
+
+    /// `None` if there can be no cut just now, or if there have been other [`Gate::changes`] than these.
+    pub fn freeze(self, changes: u64) -> Result<Option<Frozen<'a>>, Error> {
+        let (lease, mut state) = (&self.0.lease, self.0.author.exchange.open()?);
+        if state.is_staging() || !state.session.may_cut() || state.session.changes() != changes {
+            return Ok(None);
+        }
+        state.queue_chores();
+        state.inherit_holds();
+        let (may_have_more, holdings) = (lease.is_making(), Capturer(self.0).holdings(&mut state));
+        let refs = holdings.refs.iter().map(crate::Ref::id).filter(|id| !lease.is_own_actor(*id));
+        let seal = state.session.seal(refs.collect(), may_have_more);
+        state.carry_out();
+        let (timeline, sealed) = (Recorder::save_timeline(), Sealed { seal, holdings });
+        Ok(Some(Frozen { session: self.0, state, timeline, may_have_more, sealed }))
+    }
+
+    /// Returns whether the node keeps it. The outputs leave either way.
+    pub fn send(self, host: &impl Host, sealed: Sealed, link: &Outgoing, is_base: bool) -> Result<bool, Error> {
+        let (author, mut blobs) = (&self.0.author, Vec::new());
+        let value = author.stage(host, link, Digest::default, &mut blobs);
+        let Ok(value) = value else { return self.give_up(sealed).map(|()| false) };
+        let (copy, mut state) = (value.body.clone(), author.exchange.open()?);
+        state.session.send_cut(sealed.seal, value, is_base, blobs);
+        state.carry_out();
+        // Or else this delta would be among the changes in the next, and that in the one after.
+        state.connection.iter_mut().for_each(|connection| connection.outbox.erase());
+        if let Body::Inline(bytes) = copy
+            && let Ok(mut bytes) = bytes.try_into_mut()
+        {
+            bytes.fill(0);
+            std::hint::black_box(&bytes);
+        }
+        drop((state, sealed.holdings));
+        Ok(author.exchange.wait(host, Want::Heard(session::Want::Verdict), None)?.session.has_chain())
+    }
+
+    pub fn give_up(self, sealed: Sealed) -> Result<(), Error> {
+        self.0.author.exchange.open().map(|mut state| state.session.give_up_cut(sealed.seal))
+    }
+
+    /// For a worker that is to restore a chain.
+    pub fn take_deltas(self) -> Result<Vec<Delivery>, Error> {
+        Ok(self.0.author.exchange.open()?.session.take_deltas())
+    }
+}
+
+impl Frozen<'_> {
+    pub fn holdings(&self) -> &Holdings {
+        &self.sealed.holdings
+    }
+
+    /// In the process that has been cut, or could not be.
+    pub fn thaw(self) -> Sealed {
+        self.sealed
+    }
+
+    /// In a restored process, with what [`Capturer::hand_over`] gave.
+    pub fn resume(mut self, handover: &[u8], descriptors: [OwnedFd; 2]) -> Result<(), Error> {
+        Recorder::restore_timeline(&self.timeline);
+        let (connection, identity, unwanted) = Capturer(self.session).adopt(handover, descriptors)?;
+        let state = &mut self.state;
+        state.go_on_with(connection)?;
+        let (now, holds) = (state.now(), self.session.lease.held());
+        state.session.resume_from_cut(now, identity, holds, self.may_have_more);
+        state.session.release(unwanted);
+        state.flush();
+        Ok(())
+    }
+}

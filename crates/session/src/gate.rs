@@ -1,0 +1,356 @@
+//! Holds a worker's outputs back until a cut of its process can go with them.
+//!
+//! The cut is taken with those requests still in memory, and the node logs it and them together. So a process that is
+//! restored from it has nothing to send again but its questions. Where there can be no cut, the gate is opened: the node
+//! is told that the chain is behind, and the outputs rest on the job's history as they do with no gate.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+
+use upwell_protocol::session::{Branch, Cut, Op, PutKind, Request};
+use upwell_protocol::{BlobId, Duration, ObjectId, TaskId, Time, Value};
+
+use crate::{CaptureStage, Identity, Output, RecordedInputs, Session, Staged, Urgency};
+
+/// What no output has needed yet goes with a cut of its own once it comes to this.
+const MAX_RIDING_BYTES: usize = 256 << 10;
+/// A cut needs the interpreter, which native code may keep for any length of time. Outputs wait no longer for that.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Position {
+    /// Everything passes.
+    #[default]
+    Open,
+    /// The next output closes it. Until then the chain is behind.
+    Ajar,
+    Closed,
+}
+
+/// What the gate does with a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    /// It shows something of the process.
+    Output,
+    /// It is part of the history, which must end where the last cut was taken. But nobody waits for it.
+    Rider,
+    /// It keeps its place behind any output.
+    Follower,
+    Free,
+}
+
+fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
+    match op {
+        Op::Flush if *confirm => Class::Output,
+        Op::Inputs { .. } | Op::Turns(_) | Op::Branch(_) | Op::Follow(_) | Op::Unrepeatable => Class::Rider,
+        Op::Put { kind: PutKind::Input | PutKind::File, .. } => Class::Rider,
+        Op::Wait { .. } if within.is_none() => Class::Follower,
+        // The last cut holds all that the process had refs to, so to let go of anything takes another.
+        Op::Release(_) | Op::Pin(_) | Op::Consume { .. } | Op::Withdraw | Op::Exit { .. } => Class::Output,
+        Op::Checkpoint { state: Some(_), .. } => Class::Output,
+        _ if op.is_output() => Class::Output,
+        Op::Begin | Op::Dying | Op::Notify { .. } | Op::Cut(_) | Op::Uncover => Class::Free,
+        _ => Class::Follower,
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Gate {
+    position: Position,
+    held: VecDeque<(Request, Vec<Staged>)>,
+    riding_bytes: usize,
+    /// Something that is held needs a cut, beyond what the one under way covers.
+    is_due: bool,
+    due_since: Option<Time>,
+    /// A cut is under way, and covers so many of those that are held.
+    sealed: Option<usize>,
+    /// It was told to open meanwhile, and to be left so.
+    opens_to: Option<Position>,
+    /// They go out ahead of all else.
+    released: VecDeque<Output>,
+    awaits_verdict: bool,
+    changes: u64,
+    has_chain: bool,
+    /// Each that the chain holds, unless it is behind.
+    holds: Option<BTreeSet<ObjectId>>,
+    /// What is asked now is for the sake of a checkpoint, which outputs may be waiting for. So it is not held.
+    is_bypassed: bool,
+}
+
+/// A cut that may be taken now.
+#[derive(Debug)]
+pub struct Seal {
+    pub begun: Vec<TaskId>,
+    holds: Vec<ObjectId>,
+    has_all_holds: bool,
+}
+
+impl Gate {
+    pub fn is_idle(&self) -> bool {
+        self.position == Position::Open && self.released.is_empty()
+    }
+
+    pub fn has_released(&self) -> bool {
+        !self.released.is_empty()
+    }
+
+    pub fn has_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.is_due && self.sealed.is_none()
+    }
+
+    pub fn has_lapsed(&self) -> bool {
+        self.position == Position::Ajar
+    }
+
+    pub fn has_verdict(&self) -> bool {
+        !self.awaits_verdict
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.is_due && self.sealed.is_none()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.due_since.map(|since| since + PATIENCE)
+    }
+
+    pub fn handle_verdict(&mut self, is_kept: bool) {
+        (self.awaits_verdict, self.has_chain) = (false, is_kept);
+    }
+
+    /// The next of `outputs` that is not held.
+    pub fn poll(&mut self, outputs: &mut VecDeque<Output>) -> Option<Output> {
+        loop {
+            if let Some(output) = self.released.pop_front() {
+                return Some(output);
+            }
+            match outputs.pop_front()? {
+                Output::Request(request, blobs) if self.must_hold(&request) => self.hold(request, blobs),
+                output if self.released.is_empty() => return Some(output),
+                output => self.released.push_back(output),
+            }
+        }
+    }
+
+    fn must_hold(&mut self, request: &Request) -> bool {
+        let is_exempt = self.is_bypassed && !request.confirm && request.within.is_none();
+        match (self.position, class_of(request), &request.op) {
+            (Position::Open, ..) | (_, Class::Free, _) => false,
+            (_, _, Op::Submit { .. } | Op::Put { .. } | Op::Get(_) | Op::Wait { .. }) if is_exempt => false,
+            (_, _, Op::Describe | Op::EndCheckpoint(_)) if is_exempt => false,
+            // It marks a place in the history, and no cut can be taken until its image is done.
+            (.., Op::BeginCheckpoint) => {
+                if self.has_holding() {
+                    self.open(Position::Ajar);
+                }
+                self.has_holding()
+            }
+            // It is what a change to the outside waits for, with the gate left ajar on purpose.
+            (Position::Ajar, _, Op::Flush) => false,
+            (Position::Ajar, class, _) => class == Class::Output,
+            (Position::Closed, class, _) => class != Class::Follower || !self.is_settled(),
+        }
+    }
+
+    fn hold(&mut self, request: Request, blobs: Vec<Staged>) {
+        self.riding_bytes += match &request.op {
+            Op::Inputs { piece, .. } | Op::Turns(piece) => piece.len(),
+            _ => blobs.iter().filter_map(|blob| blob.bytes.as_ref()).map(|bytes| bytes.len()).sum(),
+        };
+        self.is_due |= class_of(&request) == Class::Output || self.riding_bytes > MAX_RIDING_BYTES;
+        self.position = Position::Closed;
+        self.held.push_back((request, blobs));
+    }
+
+    fn release(&mut self, first: Option<(Op, Vec<Staged>)>, count: usize) {
+        // Nothing quotes its number.
+        let first = first.map(|(op, blobs)| (Request { number: 0, within: None, confirm: false, op }, blobs));
+        let requests = first.into_iter().chain(self.held.drain(..count));
+        self.released.extend(requests.map(|(request, blobs)| Output::Request(request, blobs)));
+        self.released.push_back(Output::Write(Urgency::Now));
+    }
+
+    fn open(&mut self, position: Position) {
+        if self.sealed.is_some() {
+            self.opens_to = Some(position);
+            return;
+        }
+        if self.position == Position::Closed {
+            let notice = self.holds.take().map(|_| (Op::Uncover, Vec::new()));
+            self.release(notice, self.held.len());
+        }
+        (self.position, self.is_due, self.due_since, self.riding_bytes) = (position, false, None, 0);
+    }
+
+    fn unseal(&mut self) {
+        self.sealed = None;
+        if let Some(position) = self.opens_to.take() {
+            self.open(position);
+        } else if !self.is_due {
+            let followers = mem::take(&mut self.held).into_iter();
+            let (followers, riders) = followers.partition(|(request, _)| class_of(request) == Class::Follower);
+            self.held = followers;
+            self.release(None, self.held.len());
+            self.held = riders;
+        }
+    }
+}
+
+impl<I: RecordedInputs> Session<I> {
+    /// From the next output on, each waits for a cut.
+    pub fn arm_gate(&mut self) {
+        if self.gate.position == Position::Open {
+            self.gate.position = Position::Ajar;
+        }
+    }
+
+    /// Lets out all that is held, with no cut, and holds nothing more until [`Session::arm_gate`].
+    pub fn open_gate(&mut self) {
+        self.sort_outputs();
+        self.gate.open(Position::Open);
+    }
+
+    /// The outside is about to be changed by a request that is logged, and that only a replay knows how to settle.
+    pub fn uncover(&mut self) {
+        self.gate.changes += 1;
+        if self.gate.position != Position::Open && self.gate.opens_to.is_none() {
+            self.sort_outputs();
+            self.gate.open(Position::Ajar);
+        }
+    }
+
+    /// How often [`Session::uncover`] has been called.
+    pub fn changes(&self) -> u64 {
+        self.gate.changes
+    }
+
+    /// As in `Gate::is_bypassed`. It covers the requests that are polled while it is set.
+    pub fn bypass_gate(&mut self, is_bypassed: bool) {
+        self.gate.is_bypassed = is_bypassed;
+    }
+
+    /// Asks for a cut even if no output does, so that the chain is current and nothing is held.
+    pub fn ask_for_cut(&mut self) {
+        self.sort_outputs();
+        if self.gate.position == Position::Ajar || self.gate.has_holding() {
+            (self.gate.position, self.gate.is_due) = (Position::Closed, true);
+        }
+    }
+
+    /// Whether the next cut can be a delta, as far as the node goes.
+    pub fn has_chain(&self) -> bool {
+        self.gate.has_chain
+    }
+
+    pub fn is_gated(&self) -> bool {
+        !self.gate.is_idle()
+    }
+
+    /// Whether a request that names this blob is being held.
+    pub fn is_holding(&self, blob: BlobId) -> bool {
+        self.gate.held.iter().flat_map(|(_, blobs)| blobs).any(|staged| staged.id == blob)
+    }
+
+    /// Passes all that has been said through the gate, so that none of it is taken for what came later.
+    fn sort_outputs(&mut self) {
+        let passed: Vec<_> = std::iter::from_fn(|| self.gate.poll(&mut self.outputs)).collect();
+        self.gate.released.extend(passed);
+    }
+
+    /// Starts the clock on a cut that is due and that nothing of the engine's holds up.
+    pub fn time_gate(&mut self, now: Time) {
+        let is_waiting = self.gate.is_due() && self.capture != CaptureStage::UnderWay;
+        self.gate.due_since = is_waiting.then(|| self.gate.due_since.unwrap_or(now));
+    }
+
+    /// Whether the process is known to have nothing left to replay. Its node has the last word.
+    pub fn may_cut(&self) -> bool {
+        let first_held = self.gate.held.front().map_or(u64::MAX, |(request, _)| request.number);
+        !self.work.has_finished_steps() && !self.requests.awaits_identity_before(first_held)
+    }
+
+    /// Call just before the process is stopped, with all that it has `refs` to. If it `may_have_more`, the chain gives up
+    /// none of its holds. Then call [`Session::send_cut`], [`Session::give_up_cut`] or [`Session::resume_from_cut`].
+    pub fn seal(&mut self, mut refs: BTreeSet<ObjectId>, may_have_more: bool) -> Seal {
+        assert!(self.gate.sealed.is_none() && !self.gate.awaits_verdict, "a worker has one cut under way at most");
+        self.decline();
+        let begun = self.work.begun();
+        // Their IDs are this session's, which no other could use.
+        begun.iter().for_each(|step| self.send_contents(*step));
+        self.sort_outputs();
+        let gate = &mut self.gate;
+        (gate.position, gate.sealed) = (Position::Closed, Some(gate.held.len()));
+        (gate.is_due, gate.due_since, gate.riding_bytes) = (false, None, 0);
+        if may_have_more {
+            refs.extend(gate.holds.iter().flatten().copied().chain(gate.held.iter().flat_map(|(it, _)| made_by(it))));
+        }
+        let earlier = gate.holds.as_ref().filter(|earlier| gate.has_chain && earlier.is_subset(&refs));
+        let holds = refs.iter().copied().filter(|id| earlier.is_none_or(|earlier| !earlier.contains(id))).collect();
+        let has_all_holds = earlier.is_none();
+        gate.holds = Some(refs);
+        Seal { begun, holds, has_all_holds }
+    }
+
+    pub fn send_cut(&mut self, seal: Seal, state: Value, is_base: bool, blobs: Vec<Staged>) {
+        self.sort_outputs();
+        let Seal { begun, mut holds, mut has_all_holds } = seal;
+        let gate = &mut self.gate;
+        if is_base && !mem::replace(&mut has_all_holds, true) {
+            holds = gate.holds.iter().flatten().copied().collect();
+        }
+        let count = gate.sealed.expect("it was sealed");
+        let cut = Cut { requests: count as u32, state, is_base, holds, has_all_holds, begun };
+        gate.release(Some((Op::Cut(cut.into()), blobs)), count);
+        gate.awaits_verdict = true;
+        gate.unseal();
+    }
+
+    /// The process could not be cut. This opens the gate.
+    pub fn give_up_cut(&mut self, _: Seal) {
+        self.sort_outputs();
+        self.gate.opens_to = Some(Position::Open);
+        self.gate.unseal();
+    }
+
+    /// In a process that has been restored from the cut that it had sealed, and now speaks for another worker.
+    /// The lease is to take `holds`, and what the sealed requests have made if some thread `may_have_more`.
+    pub fn resume_from_cut(&mut self, now: Time, identity: Identity, mut holds: Vec<ObjectId>, may_have_more: bool) {
+        self.outputs.clear();
+        self.take_over_identity(identity);
+        let gate = &mut self.gate;
+        let applied = mem::take(&mut gate.held);
+        assert_eq!(gate.sealed, Some(applied.len()), "nothing is said between a seal and its cut");
+        gate.released.clear();
+        (gate.sealed, gate.opens_to, gate.awaits_verdict, gate.has_chain) = (None, None, false, true);
+        let on_lease = applied.iter().filter(|(request, _)| may_have_more && request.within.is_none());
+        holds.extend(on_lease.flat_map(|(request, _)| made_by(request)));
+
+        self.write_by = None;
+        self.work.go_on_from_cut();
+        self.inputs.go_on_from_cut(&self.work.begun());
+        self.requests.send(&mut self.outputs, None, false, Op::Restored, Vec::new());
+        self.requests.send(&mut self.outputs, None, false, Op::Hold(holds), Vec::new());
+        for step in self.work.begun() {
+            let branch = self.work.branch_of(Some(step));
+            if branch != Branch::MAIN {
+                self.requests.send(&mut self.outputs, Some(step), false, Op::Branch(branch), Vec::new());
+            }
+        }
+        self.requests.go_on_from_cut(now, &mut self.outputs);
+        // None of this shows anything new, and the chain has it all.
+        self.gate.released.append(&mut self.outputs);
+        self.write(Urgency::Now);
+    }
+}
+
+fn made_by(request: &Request) -> Vec<ObjectId> {
+    match &request.op {
+        Op::Submit { spec, .. } => spec.creates().collect(),
+        Op::Put { id, .. } => vec![id.result(0)],
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,210 @@
+"""Sends a *cut* of the whole process with each batch of its outputs, so that nothing which was shown is run again.
+
+A cut finds the other threads wherever they are. The first is an image, and the later ones are deltas. The job's history
+is logged as ever, and is what recovers it whenever there can be no cut: while it replays, in the middle of a logged
+change to the outside, or with something open that no cut holds.
+"""
+
+from __future__ import annotations
+
+import _thread
+import contextlib
+import mmap
+import os
+import pickle
+import signal
+import sys
+import time
+import traceback
+from collections.abc import Callable, Collection
+from typing import TYPE_CHECKING, Any
+
+from upwell import _native
+from upwell._native import Gate, Noise, Performer, Resumed, SessionLost
+from upwell._process import attached, process, thread
+from upwell._recording import unrecorded
+from upwell._worker.checkpoints.contents import NO_STEP
+from upwell._worker.inputs import locations, made, outside
+from upwell._worker.snapshots import memory, restoring, signals, substitutes
+from upwell._worker.snapshots.headers import STORE_MAPPINGS, gauges, header_of, standard_streams
+from upwell._worker.snapshots.writing import CHAIN_TAG, Declined
+
+if TYPE_CHECKING:
+    from upwell._native import Session
+    from upwell._process import Attachment, SnapshotHook
+
+IS_ON = os.environ.get("UPWELL_CUTS") == "on"
+"""Cuts recover actors whose threads race. They are off while each is a whole image, which takes about 100 ms. Turn them
+on once there are deltas. See `journal/state-with-outputs.md`."""
+
+_FAILING_SHARE = 0.05
+"""Of the time, which may go on cuts that fail."""
+_LEAST_REST_S, _MAX_REST_S = 0.002, 10.0
+_RUNNERS = "branches", "completions", "processes", "wakeups", "parallel", "pools"
+"""These stand-ins are beneath the user's code, and not in the middle of a change."""
+
+
+class Cuts:
+    def __init__(self, session: Session, obstacle: Callable[[], str | None], at_rest: Collection[SnapshotHook]) -> None:
+        """The hooks `at_rest` are only for a process whose threads all wait. What they would see to is declined."""
+        self.gate = Gate(session)
+        self.ident = 0
+        """Of the thread that takes them, once there is one."""
+        self.count = 0
+        self.last_refusal = ""
+        self._session, self._obstacle, self._at_rest = session, obstacle, at_rest
+        self._lock = _thread.allocate_lock()
+        """Held for a cut, and for as long as an ordinary image is under way."""
+        self._is_paused = False
+        self._streams = standard_streams()
+        self._subject = ""
+        self._changes = 0
+        """How many there had been when no thread was last found in the middle of one."""
+
+    def begin(self, subject: str) -> None:
+        """From now on the outputs of this process's job wait for cuts."""
+        if IS_ON and not self._obstacle() and not self._session.runs_ahead and _native.Capturer(self._session).saves:
+            self._subject = subject
+            self.ident = self.ident or _thread.start_new_thread(self._serve, (attached(),))
+            self.gate.arm()
+
+    def pause(self) -> None:
+        """Ahead of an ordinary image, whose writer no cut could hold. Outputs wait until `carry_on`."""
+        if self.ident:
+            self.gate.settle(is_thorough=True)
+            self._lock.acquire()
+            self._is_paused = True
+
+    def carry_on(self) -> None:
+        if self._is_paused:
+            self._is_paused = False
+            self._lock.release()
+
+    def begin_again(self) -> None:
+        """This process has come back from an ordinary image, with a new session."""
+        self._streams, self._changes = standard_streams(), -1
+        if self.ident:
+            self.gate.arm()
+
+    def _serve(self, attachment: Attachment) -> None:
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
+        Performer(self._session).act_for(NO_STEP)
+        thread.attachment, failures = attachment, 0
+        with unrecorded(), contextlib.suppress(SessionLost):
+            while True:
+                has_chain = self.gate.await_need()
+                with self._lock:
+                    began_s = time.monotonic()
+                    failures = 0 if self._try_cut(has_chain) else failures + 1
+                if failures:
+                    time.sleep(min((time.monotonic() - began_s) / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
+                    self.gate.arm()
+
+    def _try_cut(self, has_chain: bool) -> bool:
+        """Returns whether the chain is current. If not, the gate is open."""
+        try:
+            self._cut(has_chain)
+            return True
+        except SessionLost:
+            raise
+        except Exception as reason:
+            self.last_refusal = str(reason)
+            _note(f"refused {reason!r}")
+            self.gate.open()
+            return False
+
+    def _cut(self, has_chain: bool) -> None:
+        changes = self.gate.changes
+        if obstacle := self._obstacle():
+            raise Declined(obstacle)
+        if not self.gate.may_cut():
+            raise Declined("it is being replayed")
+        if changes != self._changes and _is_any_thread_in_change():
+            raise Declined("it is in the middle of a change to the outside")
+        if "numexpr" in sys.modules:
+            raise Declined("numexpr would take a restored process for a fork")
+        self._changes = changes
+        if not memory.has_room_for_image(0):
+            raise Declined("its machine has too little free memory for an image of it")
+        header = header_of(self._subject, [], substitutes.wanted({}, []), lists_made=True)
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, file := os.memfd_create("snapshot"))
+            writer = self._stop_and(_native.capture_image, (file,), changes)
+            if writer is None:
+                stack.pop_all()
+                return
+            written = writer.wait()
+            image = stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ))
+            made.sync(made.unsynced())
+            stream = pickle.dumps(header._replace(requirements=written.requirements))
+            link: Any = CHAIN_TAG, [stream], [image], []
+            if not self.gate.send(link, is_base=True):
+                raise Declined("its node has not kept the last one")
+        self.count += 1
+        _note("base")
+
+    def _stop_and(self, capture: Callable[..., Any], args: tuple[Any, ...], changes: int) -> Any:
+        """Returns what `capture` does, or None in a restored process."""
+        hooks = [it for it in process.snapshot_hooks if it not in self._at_rest and not hasattr(it, "needs_rest")]
+        before = os.getpid(), time.process_time_ns(), time.thread_time_ns(), signals.save_timers()
+        left, streams = [descriptor for hook in hooks for descriptor in hook.before_snapshot()], standard_streams()
+        options = {
+            "inherit_fds": [it for it in streams if it in left or streams[it] == self._streams.get(it)],
+            "leave_fds": [it for it in (*left, *gauges()) if it not in streams],
+            "leave_mappings": STORE_MAPPINGS,
+        }
+        outcome = None
+        try:
+            outcome = self.gate.cut(capture, args, options, changes)
+        finally:
+            if not isinstance(outcome, Resumed):
+                for hook in hooks:
+                    hook.after_snapshot(is_restored=False)
+        if outcome is None:
+            raise Declined("another thread was in the way")
+        return self._come_back(outcome, hooks, *before) if isinstance(outcome, Resumed) else outcome
+
+    def _come_back(
+        self,
+        resumed: Resumed,
+        hooks: list[SnapshotHook],
+        pid: int,
+        process_ns: int,
+        thread_ns: int,
+        timers: list[tuple[float, float]],
+    ) -> None:
+        """The other threads may run as soon as this one lets go of the interpreter."""
+        try:
+            if process.actor:
+                process.actor.recovered = True
+            locations.note_former_pid(pid)
+            Noise.note_former_pid(pid)
+            _native.continue_cpu_clocks(process_ns, thread_ns)
+            restoring.settle_in(restoring.note_behind_handover(resumed.note), hooks)
+            signals.restore_timers(timers)
+            self._streams = standard_streams()
+            _note("restored")
+        except BaseException:
+            traceback.print_exc(file=sys.__stderr__)
+            os._exit(1)
+
+
+_FAULTS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.SIGABRT, signal.SIGTRAP, signal.SIGSYS}
+
+
+def _note(text: str) -> None:
+    if path := os.environ.get("UPWELL_CUT_LOG"):
+        import posix
+
+        log = posix.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        posix.write(log, f"{time.time():.3f} {text}\n".encode())
+        posix.close(log)
+
+
+def _is_any_thread_in_change() -> bool:
+    """Restored there, it would not know whether the change had been made."""
+    tops = sys._current_frames()
+    del tops[_thread.get_ident()]
+    modules = (frame.f_globals for top in tops.values() for frame, _ in traceback.walk_stack(top))
+    asking = (it["__name__"] for it in modules if it is vars(outside) or it.get("outside") is outside)
+    return any((".inputs." in name and not name.endswith(_RUNNERS)) or ".overlap." in name for name in asking)

@@ -1,0 +1,59 @@
+"""What an image or a cut must say of the process, and leave out of it."""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import os
+import re
+import sys
+from typing import Any
+
+from upwell._process import attached, process
+from upwell._worker.inputs import disks, made
+from upwell._worker.snapshots import substitutes
+from upwell._worker.snapshots.writing import Header
+
+STORE_MAPPINGS = ["/memfd:upwell"]
+_GAUGES = re.compile(r"/proc/(loadavg|\d+/task/\d+/schedstat)")
+"""What the session reads for its own sake, and opens again."""
+
+
+def header_of(subject: str, needed: list[str], wanted: substitutes.Wanted, *, lists_made: bool) -> Header:
+    program = attached().program
+    packages = filter(None, [program.environment.working_dir, *program.environment.modules])
+    archives = [(package.digest, package.archive._id) for package in packages]
+    shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.packages")) else []
+    own = {path: disks.disk_of(path) for path in made.by_this_job()} if lists_made else {}
+    return Header(subject, program.job, archives, shelves, _outputs(), own, needed, wanted)
+
+
+def is_task_or_script() -> bool:
+    return process.actor is None or process.is_script
+
+
+def _outputs() -> list[str]:
+    paths = [os.readlink("/proc/self/cwd")]
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
+                paths.append(os.readlink(f"/proc/self/fd/{descriptor}"))
+    return [path for path in paths if os.path.isabs(path)]
+
+
+def standard_streams() -> dict[int, Any]:
+    streams = {}
+    for descriptor in 0, 1, 2:
+        with contextlib.suppress(OSError):
+            status = os.fstat(descriptor)
+            streams[descriptor] = status.st_dev, status.st_ino
+    return streams
+
+
+def gauges() -> list[int]:
+    found = []
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if _GAUGES.fullmatch(os.readlink(f"/proc/self/fd/{name}")):
+                found.append(int(name))
+    return found
