@@ -22,6 +22,7 @@ nav:
   - Writing programs:
       - docs/ray-libraries.md
       - Libraries and tools: docs/libraries.md
+      - Editing your code: docs/your-code.md
       - Placement: docs/placement.md
       - docs/compatibility.md
       - docs/api.md

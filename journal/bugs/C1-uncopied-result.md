@@ -18,10 +18,19 @@ installed. A re-run asks for no core: it is brief, and the recovery lane has rat
 whose earlier figures for recomputing were taken before this. Re-runs may oversubscribe the node that took the shard over. Neither
 was measured. Protocol: `Op::Unrepeatable`.
 
-Still open: installed packages are trusted to stay as they are, and to agree between machines, while a value is held. After an upgrade
+What stayed open: installed packages were trusted to stay as they are, and to agree between machines, while a value is held. After an upgrade
 and a death, such a value raises `NondeterminismError`. `tests/bugs/calls/uncopied_result_after_upgrade.py` shows it. No re-run can give the old bytes once the old
 code has gone, so the only cure is to copy every result, and to have no lineage.
 That was tried, by calling every declared task unrepeatable. The program then passed, but nothing was recomputed any more, so
 `test_values_that_nobody_reads_are_not_recomputed` failed. It was not kept, and its cost in speed was not measured.
 
 To copy such values on noticing an upgrade cannot cure it, since the node may die in the same instant. Nor can trusting fewer packages, since NumPy and Python may be upgraded too.
+
+## Knowing which packages made a value
+
+[A job now keeps its own modules](../a-job-keeps-its-code.md), so lineage covers them again. A worker looks at what it has loaded (`_worker/lineage.py`): a result is left to lineage only if each module is one that its code carries,
+or Python's own, or one with which every worker begins, which is NumPy. With any other package it is copied. `uncopied_result_after_upgrade.py` is right.
+
+To note a digest of the packages and re-run only where they match was rejected: after an upgrade of every machine none matches, and the value is lost all the same.
+
+**Still open.** An upgrade of NumPy or Python themselves: `uncopied_result_after_upgrade_of_the_base.py`. To distrust those too is to have no lineage. A node could keep hard links to the NumPy that it began with, and start a template on those. That has not been tried.

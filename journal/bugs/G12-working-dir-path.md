@@ -10,7 +10,7 @@ The path still differed if the user's ID did, or on a machine where the usual na
 
 Tests: `working_dir_moves_under_an_actor.py` and `working_dir_moves_from_a_taken_name.py` in `tests/bugs/extras`.
 
-## Still open
+## What stayed open
 
 An actor that has kept the path fails to find its file on a machine where another user has taken that name:
 `working_dir_moves_to_a_taken_name.py`. No name in a shared folder can be had for sure on every machine, since
@@ -19,3 +19,8 @@ Worse, it reads whatever that user has put at the path, though it [imports nothi
 
 A namespace was tried for just that restore, with the machine's own folder mounted over the taken name. As root the program passed. Anybody else needs a user namespace too, and the kernel refused that
 with `EINVAL`, since a worker has threads by then. It was not kept.
+
+## Fix
+
+Such a machine is refused for a pickle too, if that has the folder's name anywhere in it (`refuse_paths_into`). The actor is tried elsewhere, or replayed, or waits, and the driver is told. One that has kept no such path goes on there as before.
+The program asked for the file on the only machine left, which no system can give. It now plants other rows there, and asks that the actor read its own once a third machine has joined.

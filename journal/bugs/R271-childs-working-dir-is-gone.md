@@ -12,5 +12,8 @@
 
 **Cost.** A small input for each such folder that a step names. Not measured.
 
-**Still open.** If the replay keeps those `options` and makes a new call with them, that raises `RuntimeEnvSetupError`: `tests/bugs/extras/new_call_needs_a_working_dir_that_is_gone.py`.
+**What stayed open.** If the replay keeps those `options` and makes a new call with them, that raises `RuntimeEnvSetupError`: `tests/bugs/extras/new_call_needs_a_working_dir_that_is_gone.py`.
 The files would have to be recorded too. That has not been tried.
+
+**Second fix.** The archive is an input of the step that first packs it, and an actor's pickle holds the archives that it has named. So a recovered actor gives its children the folder as it first read it.
+The cost is a second copy until the step is checkpointed. `tests/recovery/test_sources.py` changes the folder, with and without a pickle.

@@ -2,17 +2,17 @@
 
 from __future__ import annotations
 
+import contextlib
 import io
 import os
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import ModuleType
 from typing import Any
 
 from pathspec import GitIgnoreSpec
 
-from upwell._recording import replayed, site_of
 from upwell.exceptions import RuntimeEnvSetupError
 
 _LIMIT_BYTES = 512 << 20
@@ -26,13 +26,21 @@ def path_of(source: Any) -> Path:
     text = os.fspath(source)
     if "://" in text.removeprefix("file://"):
         raise NotImplementedError(f"Upwell does not support remote URIs in runtime_env, such as {text}.")
-    path = Path(os.path.abspath(os.path.expanduser(text.removeprefix("file://"))))
-    if not replayed(site_of("runtime_env", str(path)), path.exists):
-        raise ValueError(f"runtime_env names {path}, which must be an existing directory or file, and is not.")
-    return path
+    return Path(os.path.abspath(os.path.expanduser(text.removeprefix("file://"))))
 
 
-def build(path: Path, is_module: bool, excludes: tuple[str, ...]) -> bytes:
+def place_of(path: str) -> object:
+    """It is equal on two machines only if the path leads to the very same file or folder."""
+    from upwell._worker.inputs.disks import disk_of  # Few programs have a use for a worker's modules.
+
+    with contextlib.suppress(OSError):
+        return disk_of(os.path.join(os.path.realpath(path), "_")), os.stat(path).st_ino
+    return None
+
+
+def build(
+    path: Path, is_module: bool, excludes: tuple[str, ...], read: Callable[[Path], bytes] = Path.read_bytes
+) -> bytes:
     """A module goes in under its own name. Of a working directory, only the contents do."""
     if path.suffix in (".zip", ".whl") and path.is_file():
         return path.read_bytes() if is_module else _without_top_folder(path)
@@ -50,7 +58,7 @@ def build(path: Path, is_module: bool, excludes: tuple[str, ...]) -> bytes:
         for entry in entries:
             info = zipfile.ZipInfo(entry.relative_to(root).as_posix() + "/" * entry.is_dir())
             info.external_attr = entry.stat().st_mode << 16
-            archive.writestr(info, b"" if entry.is_dir() else entry.read_bytes())
+            archive.writestr(info, b"" if entry.is_dir() else read(entry))
     return packed.getvalue()
 
 

@@ -16,6 +16,8 @@ from upwell._native import ObjectRef, digest
 from upwell._process import Attachment, Program, process
 from upwell._recording import unrecorded
 from upwell._serialization import VALUE_TAG, Pickler, loads, unpicklable
+from upwell._sources import importer, storing
+from upwell._sources.collecting import text_of
 from upwell._submission import has_handles
 
 if TYPE_CHECKING:
@@ -46,9 +48,14 @@ class Code:
         if (ref := stored.get(program.token)) is None:
             try:
                 self.fingerprint()
-                payload = _parcel(self.target, program, self._origin(attachment))
+                origin, pickler = self._origin(attachment), _ListingPickler()
+                # The last two are complete by the time that the pickler comes to them.
+                contents = pickler.payload((self.target, pickler.definitions, pickler.cells))
             except Exception as error:
                 raise unpicklable(f"{name_of(self.target)}, or something that it refers to", error) from error
+            if not process.is_worker:
+                program = program._replace(sources=storing.sources_for(attachment, map(text_of, pickler.codes)))
+            payload = _parcel(contents, program, origin)
             self.reaches_actors = has_handles(payload) or b"get_actor" in payload[2][0]
             ref = session.put_code(payload)
             self._stored = dict([*stored.items(), (program.token, ref)][-_REMEMBERED_PROGRAMS:])
@@ -118,13 +125,17 @@ class _ListingPickler(Pickler):
         """The classes and functions that go by value."""
         self.cells: dict[str, Any] = {}
         """Source that is in no file, such as a notebook's, as `linecache` has it."""
+        self.codes: list[types.CodeType] = []
 
     def reducer_override(self, obj: Any) -> Any:
         reduced = super().reducer_override(obj)
         if isinstance(obj, type | types.FunctionType) and reduced is not NotImplemented and len(reduced) > 2:
             self.definitions.append(obj)
-        if type(obj) is types.CodeType and _is_only_in_memory(source := linecache.cache.get(obj.co_filename)):
-            self.cells[obj.co_filename] = source
+        if type(obj) is types.CodeType:
+            self.codes.append(obj)
+            source = linecache.cache.get(obj.co_filename)
+            if _is_only_in_memory(source) and obj.co_filename not in importer.loaded:
+                self.cells[obj.co_filename] = source
         return reduced
 
 
@@ -155,10 +166,8 @@ class Parcel(NamedTuple):
         return target, definitions
 
 
-def _parcel(target: Any, program: Program, origin: object) -> Any:
-    pickler = _ListingPickler()
-    # The last two are complete by the time that the pickler comes to them.
-    _, pieces, buffers, refs = pickler.payload((target, pickler.definitions, pickler.cells))
+def _parcel(contents: Any, program: Program, origin: object) -> Any:
+    _, pieces, buffers, refs = contents
     path = [os.path.abspath(entry) for entry in sys.path]
     _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(planters, path))), origin))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]

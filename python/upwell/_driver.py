@@ -17,6 +17,7 @@ from upwell._embedded import EmbeddedNode, Size
 from upwell._native import ObjectRef, Session, running_here
 from upwell._printing import Printer
 from upwell._process import Attachment, Environment, Package, Program, attached, process
+from upwell._sources import importer, storing
 from upwell.exceptions import SessionLost
 from upwell.job_config import JobConfig
 
@@ -319,6 +320,7 @@ def shutdown(_exiting_interpreter: bool = False) -> None:
         if driver:
             process.attachment = process.address = None
             _for_spawned_children().pop("upwell", None)
+            storing.end_program()
             driver._close()
 
 
@@ -380,5 +382,6 @@ def _forget_parent() -> None:
     _driver, _lock = None, threading.RLock()
 
 
+importer.watch()
 atexit.register(_at_exit)
 os.register_at_fork(after_in_child=_forget_parent)

@@ -3,17 +3,21 @@
 from __future__ import annotations
 
 import os
+from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from upwell._native import digest
-from upwell._process import Attachment, Environment, Package, Program
+from upwell._native import Recorder, digest
+from upwell._process import Attachment, Environment, Package, Program, process
+from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._serialization import dumps
+from upwell._sources import importer
 
 # `config` holds time limits for installers, of which there are none.
 _SUPPORTED = ("env_vars", "working_dir", "py_modules", "excludes", "config")
 
-_uploaded: dict[tuple[Any, ...], Package] = {}
+uploaded: dict[tuple[Any, ...], Package] = {}
+"""By program, path and manner."""
 
 
 def check(keyword: str, runtime_env: Any) -> None:
@@ -55,7 +59,8 @@ def extend(parent: Environment, runtime_env: dict[str, Any], attachment: Attachm
 def tenant_of(program: Program) -> tuple[int, int]:
     """Which workers may run the program's code: those that have run no other's, and were started with its variables."""
     variables = program.environment.env_vars
-    tenant = _key_of((program.job, program.environment.key, program.mark))
+    traits = program.job, program.environment.key, program.mark
+    tenant = _key_of((*traits, program.edition) if program.edition else traits)
     return tenant, _key_of(sorted(variables.items())) if variables else 0
 
 
@@ -63,19 +68,82 @@ def _key_of(value: object) -> int:
     return int.from_bytes(digest(dumps(repr(value)))[:8], "little") or 1
 
 
+def store(archive: bytes | str, attachment: Attachment) -> Package:
+    payload = dumps(archive)
+    return Package(digest(payload).hex(), attachment.session.put_code(payload))
+
+
 def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment: Attachment) -> Package:
     """Files are read once in a program, when they are first named."""
     from upwell import _archives  # Its imports are slow, and few programs need them.
 
-    path, job = _archives.path_of(source), attachment.program.job
-    for stale in [key for key in list(_uploaded) if key[0] != job]:
-        _uploaded.pop(stale, None)
+    path, job, sent = _archives.path_of(source), attachment.program.job, None
+    if process.is_script:
+        path, sent = _as_submitted(path, source, is_module, excludes, attachment.program)
+    if not replayed(site_of("runtime_env", str(path)), lambda: bool(sent) or path.exists()):
+        raise ValueError(f"runtime_env names {path}, which must be an existing directory or file, and is not.")
+    for stale in [key for key in list(uploaded) if key[0] != job]:
+        uploaded.pop(stale, None)
     key = job, path, is_module, excludes
-    if key not in _uploaded and not path.exists():
-        # It was there in the run that is being replayed, whose calls keep their files. Any new call is told this.
-        excuse = dumps(f"{path} was gone when the code that names it was run again after a failure.")
-        return Package(digest(excuse).hex(), attachment.session.put_code(excuse))
-    if key not in _uploaded:
-        archive = dumps(_archives.build(path, is_module, excludes))
-        _uploaded[key] = Package(digest(archive).hex(), attachment.session.put_code(archive))
-    return _uploaded[key]
+    if key not in uploaded:
+        site = site_of("archive", str(path), is_module, excludes)
+        if (archive := _past_archive(site)) is None:
+            if sent:
+                return sent
+            if not path.exists():
+                # It was there in the run that is being replayed, whose calls keep their files. Any new one is told.
+                return store(f"{path} was gone when the code that names it was run again after a failure.", attachment)
+            archive = _archives.build(path, is_module, excludes, _read)
+            _record_archive(site, archive)
+        uploaded[key] = store(archive, attachment)
+    return uploaded[key]
+
+
+def _as_submitted(
+    path: Path, source: Any, is_module: bool, excludes: tuple[str, ...], program: Program
+) -> tuple[Path, Package | None]:
+    """What a submitted script means by this path, and the submitter's files if this machine has others there."""
+    from upwell._archives import place_of
+    from upwell._worker.inputs import made
+
+    if process.stray_directory == os.getcwd() and not made.is_recent(str(path)):
+        is_relative = isinstance(source, str | os.PathLike) and not os.path.isabs(os.path.expanduser(source))
+        if is_relative or path == Path.cwd():
+            path = Path(os.path.abspath(os.path.join(program.directory, os.path.relpath(path))))
+    with unrecorded():
+        place = program.submitter and program.submitter.places.get(str(path))
+        if not program.submitter or place is None or place == place_of(str(path)):
+            return path, None
+    sent = program.submitter.packages.get((str(path), is_module, excludes))
+    if sent is None and not Recorder.is_replaying():
+        raise ValueError(
+            f"runtime_env names {path}, and the node that runs this script does not have the submitter's folder there. "
+            'To have it sent with the script, spell it out, as in {"working_dir": "."}. It must be within the limit '
+            "of size."
+        )
+    return path, sent
+
+
+def _read(file: Path) -> bytes:
+    """A submitted script may begin long after it was submitted."""
+    if process.is_script:
+        from upwell._worker.inputs import made
+
+        if not made.is_recent(str(file)) and (source := importer.kept_source(str(file))) is not None:
+            return source
+    return file.read_bytes()
+
+
+def _past_archive(site: int) -> bytes | None:
+    if not Recorder.is_recording() or not (past := recall(site)):
+        return None
+    from upwell._worker.inputs import outside
+
+    return outside.fetch(past[0])
+
+
+def _record_archive(site: int, archive: bytes) -> None:
+    if Recorder.is_recording():
+        from upwell._worker.inputs import outside
+
+        record(site, outside.keep(archive, is_file=True))

@@ -11,12 +11,13 @@ from collections.abc import Callable
 from typing import Any
 
 import upwell
-from upwell import _as_ray, _marks, _script, _script_files
+from upwell import _as_ray, _marks, _script, _script_files, _submitter
 from upwell._driver import program_name
 from upwell._native import Failure
 from upwell._printing import Printer, listeners
 from upwell._process import Attachment, attached, process
 from upwell._script_output import OUTPUT_TOPIC, Ending, Follower
+from upwell._sources import importer, storing
 from upwell.exceptions import RayError, SessionLost
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -37,7 +38,12 @@ def submit(argv: list[str]) -> str:
     sys.path[:0] = os.path.dirname(path), _as_ray.FOLDER
     session, program = attached()
     session.name_program(program_name(path))
-    process.attachment = Attachment(session, program.changed(mark=_marks.mark_of(session.caller_id)))
+    storing.sources_for(attached(), [source.encode(), *(os.fsencode(f'"{word}"') for word in argv[1:])])
+    sources = [source.encode(), *filter(None, map(importer.kept_source, importer.kept.files))]
+    submitter = _submitter.send_folders(sources, attached())
+    process.attachment = Attachment(
+        session, program.changed(mark=_marks.mark_of(session.caller_id), submitter=submitter)
+    )
     return _script.submit(path, source, argv).hex()
 
 

@@ -31,6 +31,15 @@ class Package(NamedTuple):
         return f"upwell://{self.digest}.zip"
 
 
+class Sources(NamedTuple):
+    """The program's own modules: see `_sources`."""
+
+    layers: tuple[Package, ...]
+    since: float
+    """When the first were read, by the clock."""
+    driver: str
+
+
 class Environment(NamedTuple):
     key: int
     """0 for the driver's own, and otherwise a hash of the rest."""
@@ -46,6 +55,15 @@ class Environment(NamedTuple):
             "py_modules": [package.uri for package in self.modules],
         }
         return {name: value for name, value in fields.items() if value}
+
+
+class Submitter(NamedTuple):
+    """What a submitted script cannot be sure to find on its own machine."""
+
+    packages: dict[tuple[str, bool, tuple[str, ...]], Package]
+    """For the `runtime_env`s that its source spells out: by path, whether that is a module, and what is excluded."""
+    places: dict[str, object]
+    """Where each of those paths led, and the submitter's directory, as `_archives.place_of` has it."""
 
 
 class Membership(NamedTuple):
@@ -77,12 +95,29 @@ class Program(NamedTuple):
     """Of `directory` on the driver's machine, as `_code.planters` has them."""
     mark: int = 0
     """Of the submitted job whose stop ends this work: see `_marks`. What is detached has none."""
+    sources: Sources | None = None
+    """A driver adds them as it stores code."""
+    edition: int = 0
+    """How often its driver has reloaded a module that had changed."""
+    submitter: Submitter | None = None
 
     def changed(self, **fields: Any) -> Program:
         job, namespace, _, environment, group, cores, on_divergence, is_pinned, *_ = program = self._replace(**fields)
         seat = group and (group.id, group.captures)
         traits = job, namespace, environment.key, cores, on_divergence, is_pinned, seat, program.mark
-        return program._replace(token=repr(traits))
+        return program._replace(token=repr((*traits, program.edition) if program.edition else traits))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A program of the first release may still have workers of that release, which were restored from images."""
+        return Program, tuple(self) if self.sources or self.submitter or self.edition else self[
+            : self._fields.index("sources")
+        ]
+
+    def refs(self) -> list[ObjectRef[Any]]:
+        """Those of its files."""
+        layers, sent = self.sources.layers if self.sources else (), self.submitter.packages if self.submitter else {}
+        packages = self.environment.working_dir, *self.environment.modules, *layers, *sent.values()
+        return [package.archive for package in packages if package]
 
 
 class Attachment(NamedTuple):
@@ -133,6 +168,8 @@ class Process:
         self.actor: HostedActor | None = None
         self.begin_turns: Callable[[FrameType], Any] | None = None
         """If an actor's own code is behind that frame, it takes turns from now on, and this gives the strand."""
+        self.stray_directory: str | None = None
+        """The node's own, in which a worker has stayed since this machine lacks its program's."""
         self.gpu_ids: list[int | str] = []
         self.snapshot_hooks: list[SnapshotHook] = []
 

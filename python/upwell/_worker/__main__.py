@@ -20,7 +20,7 @@ from typing import NoReturn
 
 from upwell import _launch, _native
 from upwell._descriptors import out_of_the_way
-from upwell._worker import classes, exits, imports, inputs, noise, randomness
+from upwell._worker import classes, exits, imports, inputs, lineage, noise, randomness
 from upwell._worker.checkpoints import origins, segments
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
@@ -141,6 +141,7 @@ def preload() -> None:
     randomness.install()
     noise.install()
     segments.install()
+    lineage.note_base()
     origins.pass_over_preloaded()
     # Otherwise each worker's first collection would write to, and so copy, every page that holds an object.
     gc.collect()

@@ -73,7 +73,8 @@ class Library:
             self._enter(attachment, parcel.path)
             likeness = self._make_room(parcel)
             code = parcel.unpack()
-            captures = Captures(code) if isinstance(payload, tuple) and payload[3] else None
+            has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
+            captures = Captures(code) if has_refs else None
             loaded = Loaded(code, attachment, parcel.path, captures, likeness)
             _remember(self._by_content, content, loaded)
         else:

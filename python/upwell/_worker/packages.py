@@ -15,18 +15,21 @@ import tempfile
 import time
 import zipfile
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
-from upwell._native import make_private_folder, scratch_folder
+from upwell._native import Capturer, Performer, make_private_folder, scratch_folder
 from upwell._objects import value_of
-from upwell._process import process
+from upwell._process import attached, process
 from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
+    from collections.abc import Sequence
+
     from upwell._native import Session
     from upwell._process import Package
 
 _UNUSED_LIFE_S = 600
+_RECHECK_S = 2.0
 _OWN_NAME = re.compile(r"[0-9a-f]{32}-[0-9a-f]{32}(-\w+)?(\.gone)?")
 """Of a folder, its draft or its remains. The shelf may be a folder that the user had already."""
 
@@ -75,6 +78,26 @@ def unpack_again(package: Package, job: str, session: Session, earlier_shelves: 
         except OSError:
             taken.add(shelf)
     return taken
+
+
+def refuse_paths_into(taken: set[str], pickled: Sequence[Any]) -> None:
+    """An actor whose pickle has a path into one of those shelves would read whatever that user has put there.
+
+    So this does not return then. Its node has it tried elsewhere, or replayed from further back.
+    """
+    assert process.actor is not None
+    session = attached().session
+    for shelf in sorted(taken):
+        if any(re.search(re.escape(os.fsencode(os.path.basename(shelf))), piece) for piece in pickled):
+            process.actor.warn(
+                "taken", f"cannot be restored on node {session.node_id}, where another user has taken {shelf}."
+            )
+            while os.path.lexists(shelf):
+                Capturer(session).report_unfit()
+                time.sleep(_RECHECK_S)
+            Performer(session).report_outdated()
+            while True:  # Until the node kills this process, and starts another.
+                time.sleep(_RECHECK_S)
 
 
 def own_shelf() -> Path:

@@ -2,16 +2,13 @@
 
 from __future__ import annotations
 
-import os
-import site
-import sys
 from collections.abc import Sized
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import Performer, Run, pickle_simple
 from upwell._process import attached, thread
 from upwell._serialization import detached, dumps, unpicklable
-from upwell._worker.checkpoints.origins import file_of
+from upwell._worker import lineage
 
 if TYPE_CHECKING:
     from upwell._native import Failure, Outgoing
@@ -36,7 +33,7 @@ def results_of(label: str, returns: int, returned: Any) -> list[Outgoing | Failu
     run = thread.run
     is_declared_task = type(run) is Run and run.deterministic and run.kind == "task"
     # A re-run is another task, whose classes have other IDs.
-    if is_declared_task and (thread.classes_named or _modules.may_be_edited()):
+    if is_declared_task and (thread.classes_named or not lineage.is_code_kept(attached().program)):
         Performer(attached().session).report_unrepeatable()
     return payloads
 
@@ -46,24 +43,3 @@ def _pickled(label: str, value: Any) -> Outgoing | Failure:
         return dumps(value)
     except Exception as error:
         raise unpicklable(f"the result of {label}", error) from error
-
-
-class _Modules:
-    """Lineage has the code that came by value. Of the rest, it can rely only on what is installed."""
-
-    def __init__(self) -> None:
-        ours = os.path.dirname(os.path.dirname(__file__))
-        folders = os.path.dirname(os.__file__), ours, *site.getsitepackages(), site.getusersitepackages()
-        self._installed = tuple(os.path.join(folder, "") for folder in folders)
-        self._count_seen = 0
-        self._may_be_edited = False
-
-    def may_be_edited(self) -> bool:
-        if not self._may_be_edited and self._count_seen != len(sys.modules):
-            modules = list(sys.modules.values())
-            self._may_be_edited = any(file and not file.startswith(self._installed) for file in map(file_of, modules))
-            self._count_seen = len(modules)
-        return self._may_be_edited
-
-
-_modules = _Modules()

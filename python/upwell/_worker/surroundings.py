@@ -11,9 +11,10 @@ from upwell import _as_ray
 from upwell._code import planters
 from upwell._marks import Mark
 from upwell._native import Performer
-from upwell._process import Attachment, Package
+from upwell._process import Attachment, Package, process
 from upwell._worker import gpus
 from upwell._worker.freshness import Preloaded
+from upwell._worker.inputs import own_modules
 from upwell._worker.templates import Origin, expand, is_set_later
 from upwell.exceptions import RuntimeEnvSetupError
 
@@ -39,6 +40,7 @@ class Surroundings:
             sys.path[:] = dict.fromkeys([*sys.path, *path])
         else:
             self._enter_first(attachment, path)
+        own_modules.enter(attachment)
         if _THREADS not in program.environment.env_vars:
             os.environ[_THREADS] = _NODES_THREADS or str(program.cores)
         self.token = program.token
@@ -58,9 +60,12 @@ class Surroundings:
         sys.path[:] = dict.fromkeys([*folders, *path, *sys.path])
         directory = folders[0] if environment.working_dir else program.directory
         # This machine may not have it, and most code does not care. Or a stranger may have made it here.
+        with contextlib.suppress(OSError):
+            process.stray_directory = os.getcwd()
         if planters(directory) <= {os.geteuid(), *program.directory_owners}:
             with contextlib.suppress(OSError):
                 os.chdir(directory)
+                process.stray_directory = None
         self._set_variables(environment.env_vars, folders, directory)
         if program.mark:
             Mark(program.mark)

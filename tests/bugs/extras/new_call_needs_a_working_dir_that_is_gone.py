@@ -1,5 +1,4 @@
-# Bug R271: open.
-# Symptom: "got RayTaskError(RuntimeEnvSetupError), expected"
+# Bug R271: fixed.
 """An actor keeps a function with a `working_dir`, which is then removed. After its replay that cannot be called."""
 
 from _tools import *

@@ -1,7 +1,7 @@
-# Bug G12: open.
-# Symptom: "got RayTaskError(FileNotFoundError), expected"
+# Bug G12: fixed.
 """An actor keeps the path of a file of its `working_dir`. Its node dies, and on the only other that will do another
-user has taken that folder's name. It should still find the file."""
+user has taken that folder's name, and put other rows there. The actor read those. It should wait for a machine on which
+it finds its own."""
 
 from _tools import *
 
@@ -28,9 +28,16 @@ def main():
     node = join(address, *flags)
     reader = Reader.options(runtime_env={"working_dir": rows}).remote()
     get(reader.next.remote())
+    job = ray.get_runtime_context().get_job_id()
+    for unpacked in Path(usual).glob(f"{job}*"):
+        Path(theirs, unpacked.name).mkdir()
+        Path(theirs, unpacked.name, "rows.txt").write_text("-1\n" * 100)
+    assert os.listdir(theirs)
     join(address, *flags, before=taken, UPWELL_HOME=home)
     kill(node)
-    return differs(answer(reader.next.remote()), 1)
+    ray.wait([row := reader.next.remote()], timeout=8)
+    join(address, *flags)
+    return differs(answer(row), 1)
 
 
 run(main)

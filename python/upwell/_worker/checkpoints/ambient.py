@@ -8,12 +8,15 @@ import importlib
 import importlib.util
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
-from upwell._process import attached
+from upwell import _environments
+from upwell._native import adopt
+from upwell._process import Package, attached
 from upwell._worker.checkpoints import cleanups, library_settings, origins, process_settings
 from upwell._worker.checkpoints.process_settings import Table
+from upwell._worker.inputs import own_modules
 
 _JAX_OPTIONS = (
     *("jax_enable_x64", "jax_default_prng_impl", "jax_default_matmul_precision", "jax_threefry_partitionable"),
@@ -32,15 +35,24 @@ class Groundwork(NamedTuple):
     jax_options: dict[str, Any]
     shelves: list[str]
     """Where the files of its `runtime_env` were."""
+    late_modules: dict[str, bytes] | None = None
+    uploads: dict[tuple[Any, ...], tuple[str, bytes]] | None = None
+    """The digest and the ID of each folder that it has named in a `runtime_env`."""
 
-    def lay(self) -> None:
+    def lay(self, pickled: Sequence[Any]) -> None:
+        """`pickled` is the rest of the checkpoint."""
         taken: set[str] = set()
         if self.shelves:
-            from upwell._worker.packages import unpack_again
+            from upwell._worker.packages import refuse_paths_into, unpack_again
 
             program = attached().program
             for package in filter(None, [program.environment.working_dir, *program.environment.modules]):
                 taken |= unpack_again(package, program.job, attached().session, self.shelves)
+            refuse_paths_into(taken, pickled)
+        for key, (digest, archive) in (self.uploads or {}).items():
+            _environments.uploaded[key] = Package(digest, adopt(archive))
+        if self.late_modules:
+            own_modules.restore(self.late_modules)
         for name, value in self.variables.items():
             os.environ.pop(name, None) if value is None else os.environ.update({name: value})
         if self.path is not None:
@@ -221,7 +233,8 @@ class Ambient:
         config = getattr(sys.modules.get("jax"), "config", None)
         options = {name: value for name in _JAX_OPTIONS if (value := getattr(config, name, None)) is not None}
         shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.packages")) else []
-        return Groundwork(changed, path, directory, imports, options, shelves)
+        uploads = {key: (it.digest, it.archive._id) for key, it in _environments.uploaded.copy().items()}
+        return Groundwork(changed, path, directory, imports, options, shelves, own_modules.save(), uploads)
 
     def settings(self, *, with_callbacks: bool, with_cleanups: bool) -> dict[int, Any]:
         """An actor that restores itself sets its own, for its new instance."""

@@ -14,6 +14,7 @@ from collections.abc import Iterable, Iterator
 from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
+from upwell import _environments
 from upwell._native import ObjectRef, adopt, digest
 from upwell._worker import gpus
 from upwell._worker.checkpoints import (
@@ -165,7 +166,8 @@ class Checkpointer:
         preface = pickle.dumps(
             (tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler), self._dependencies.findings())
         )
-        return tag, pieces, [self._code._id, gpus.save(), preface, *buffers], [self._code, *refs]
+        archives = [package.archive for package in _environments.uploaded.copy().values()]
+        return tag, pieces, [self._code._id, gpus.save(), preface, *buffers], [self._code, *refs, *archives]
 
     def watch(self, instance: Any) -> replies.Watch | None:
         """Follows each `save` or `load`."""
@@ -280,7 +282,7 @@ class Checkpointer:
         _, stream, (_, _, preface, *buffers), _ = checkpoint
         groundwork, hashing, findings = pickle.loads(preface)
         self._dependencies.remember(findings)
-        ambient.Groundwork(*groundwork).lay()
+        ambient.Groundwork(*groundwork).lay([stream, *buffers])
         self._survey(is_early=True)
         self._variables.measure_new()
         unpickler = StateUnpickler(stream, buffers, self._definitions)

@@ -10,6 +10,8 @@ import site
 import sys
 from typing import Any
 
+from upwell._sources.ownership import file_of as file_of
+
 _WITHOUT_HIDDEN_STATE = """
     upwell ray cloudpickle
     numpy scipy pandas pyarrow polars xarray bottleneck numexpr numba llvmlite sympy mpmath gmpy2 networkx shapely dask
@@ -41,14 +43,6 @@ def is_known(definition: Any) -> bool:
 def adopt_package_of(actor_class: type) -> None:
     """The package that an actor comes from is the user's own, even if it has been installed."""
     _adopted.add(package_of(actor_class.__module__))
-
-
-def file_of(module: Any) -> str:
-    try:
-        file = object.__getattribute__(module, "__dict__").get("__file__")  # Any other way sets off a lazy module.
-    except AttributeError:
-        return ""
-    return file if type(file) is str else ""
 
 
 def is_users_module(name: str) -> bool:

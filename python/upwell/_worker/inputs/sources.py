@@ -1,7 +1,7 @@
 """Python files that a step runs by their paths, or reloads. It may have written them, so they are inputs.
 
-What an `import` statement loads is the program itself, and is recorded only if a step has just written it.
-`importlib.import_module` is given a name that was worked out, so the user's files that it finds are inputs too.
+What is imported is the program itself, which keeps its sources: see `own_modules`. A file for which that does not
+answer is an input if a step has just written it, or if `importlib.import_module` has found it.
 """
 
 from __future__ import annotations
@@ -14,22 +14,18 @@ from typing import Any
 
 from upwell._native import Recorder
 from upwell._recording import recall, replayed, site_of
-from upwell._worker.inputs import files, made, sites
+from upwell._sources import importer
+from upwell._worker.inputs import files, made, own_modules, sites
 from upwell._worker.inputs.sites import Author
-
-_IMPORTERS = "importlib", "importlib._bootstrap", "importlib._bootstrap_external"
 
 
 def install() -> None:
     real_get_code, real_open_code = SourceFileLoader.get_code, io.open_code
 
     def get_code(self: Any, name: str) -> Any:
-        frame: Any = sys._getframe(1)
-        callers = set()
-        while frame and frame.f_globals.get("__name__") in _IMPORTERS:
-            callers.add(frame.f_code.co_name)
-            frame = frame.f_back
+        callers, frame = importer.callers(sys._getframe(1))
         is_found = "import_module" in callers and sites.author_of(self.path) is Author.USER
+        is_found = is_found and not own_modules.answers_for(self.path)
         is_input = is_found or "_find_and_load" not in callers or made.is_recent(self.path)
         is_input &= type(self).get_data is SourceFileLoader.get_data
         if is_found and is_input and frame and sites.is_by(frame, Author.USER) and not hasattr(self, "upwell_is_past"):

@@ -1,0 +1,102 @@
+"""A driver's side: it stores its program's sources, and keeps to them itself."""
+
+from __future__ import annotations
+
+import os
+import sys
+import threading
+import time
+from collections.abc import Iterable
+
+from upwell._native import digest
+from upwell._process import Attachment, Package, Sources, process
+from upwell._serialization import dumps
+from upwell._sources import importer
+from upwell._sources.collecting import Collector
+from upwell._sources.importer import Manner
+from upwell._sources.late import LateModules
+
+_MAX_LAYERS = 16
+
+
+class _Stored:
+    """Of one edition of one program."""
+
+    def __init__(self, key: tuple[str, int], driver: str) -> None:
+        self.key, self.collector = key, Collector()
+        self.sources = Sources((), time.time(), driver)
+        self.late = LateModules(self.sources, key[1])
+        self.is_behind = False
+        """A layer has been collected, and then refused."""
+
+
+_stored: _Stored | None = None
+_lock = threading.RLock()
+
+
+def sources_for(attachment: Attachment, texts: Iterable[bytes]) -> Sources:
+    """Those to send with code that may name modules in these texts."""
+    global _stored
+    session, program = attachment
+    with _lock:
+        if _stored is None or _stored.key != (program.job, program.edition):
+            _stored = _Stored((program.job, program.edition), session.caller_id)
+            importer.choose, importer.on_load = _choose, _note_load
+            _set_last_finder(_stored.late)
+        stored, layer = _stored, _stored.collector.collect(texts)
+        if layer.files or stored.is_behind:
+            importer.add(layer)
+            layers = stored.sources.layers
+            if stored.is_behind or len(layers) >= _MAX_LAYERS:
+                layers, layer = (), importer.kept
+            stored.is_behind, payload = True, dumps(layer)
+            package = Package(digest(payload).hex(), session.put_code(payload))
+            stored.sources, stored.is_behind = stored.sources._replace(layers=(*layers, package)), False
+        return stored.sources
+
+
+def end_program() -> None:
+    global _stored
+    with _lock:
+        _stored = importer.choose = importer.on_load = None
+        _set_last_finder()
+        importer.forget()
+
+
+def _set_last_finder(*late: LateModules) -> None:
+    sys.meta_path[:] = [*(finder for finder in sys.meta_path if not isinstance(finder, LateModules)), *late]
+
+
+def _is_interactive() -> bool:
+    """Somebody who edits a file and then imports it by hand means the new version."""
+    return hasattr(sys, "ps1") or "ipykernel" in sys.modules
+
+
+def _choose(name: str, file: str, manner: Manner) -> bytes | None:
+    if manner is not Manner.IMPORT or _is_interactive() or file in importer.loaded:
+        return None
+    if (source := importer.kept_source(file)) is None and _stored:
+        source = _stored.late.source_of(name, file)
+    if source is not None and source != importer.read(file):
+        print(f"upwell: {file} has changed. This program keeps the version that it began with.", file=sys.stderr)
+    return source
+
+
+def _note_load(file: str, manner: Manner) -> None:
+    """Once a driver has loaded another version on purpose, what it submits runs on that, in other workers."""
+    if manner is Manner.BY_PATH or importer.kept_source(file) in (None, importer.loaded[file]):
+        return
+    with _lock:
+        if attachment := process.attachment:
+            program = attachment.program
+            process.attachment = attachment._replace(program=program.changed(edition=program.edition + 1))
+        importer.forget()
+
+
+def _forget_parent() -> None:
+    """A child goes on with its parent's sources, and stores them again if it submits anything."""
+    global _stored, _lock
+    _stored, _lock = None, threading.RLock()
+
+
+os.register_at_fork(after_in_child=_forget_parent)
