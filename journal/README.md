@@ -23,7 +23,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [running ahead of it](running-ahead.md) ·
 [large tables](large-tables.md) · [damaged blobs](damaged-blobs.md) · [shared memory](shared-memory-lifetimes.md)
 
-**Membership.** [Councils of voters](councils.md) · [failure detection](failure-detection.md) · [where copies go](copysets.md) ·
+**Membership.** [Councils of voters](councils.md) · [old disks](old-disks.md) · [failure detection](failure-detection.md) · [where copies go](copysets.md) ·
 [broken links](broken-links.md) · [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
 
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [What a checkpoint holds](actor-checkpoints.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
@@ -326,12 +326,12 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R313](bugs/R313-draw-after-joblib.md): a task's draw after joblib's work differed in its replay.
 - [R352](bugs/R352-joblib-moved-a-seeded-generator.md): a replay moved a generator that another thread had seeded during joblib's work.
 - [R354](bugs/R354-pause-with-an-empty-handler.md): an actor that an empty handler had woken from `signal.pause()` hung in its replay.
-- [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard. **Still open, in whole or in part.**
+- [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
-- [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster. **Still open, in whole or in part.**
+- [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.
 - [S4](bugs/S4-anothers-folder.md): a node took over the folder of another user, or of another cluster.
 - [S5](bugs/S5-long-records.md): a task with 10,000 results of 30 kB stopped its shard for good.
-- [S6](bugs/S6-machine-never-returns.md): after a power cut, one machine that never returned stopped the cluster. **Still open, in whole or in part.**
+- [S6](bugs/S6-machine-never-returns.md): after a power cut, one machine that never returned stopped the cluster.
 - [S7](bugs/S7-hung-disk.md): one hung disk stopped the whole cluster.
 - [S8](bugs/S8-room-for-the-log.md): the log filled a disk that was not full, and the nodes could never start again.
 - [S9](bugs/S9-founders-folder.md): a founder that was given `--join` opened another folder.
@@ -345,9 +345,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S21](bugs/S21-watermarks-cleaned-away.md): a node whose `/dev/shm` had been cleaned kept no watermarks for the rest of its life.
 - [S22](bugs/S22-watermarks-in-a-disk-image.md): watermarks came back with an old image, and vouched for it.
 - [S23](bugs/S23-lone-node-waits-for-strangers.md): a cluster of one waited for ever for the nodes of another.
-- [S24](bugs/S24-moved-folders-come-back.md): the old folders of most voters, on machines that stayed up, go on without the rest. **Still open, in whole or in part.**
+- [S24](bugs/S24-moved-folders-come-back.md): the old folders of most voters, on machines that stayed up, go on without the rest.
 - [S25](bugs/S25-inputs-fill-the-disk.md): recorded inputs filled the disks, and every node stopped. **Still open, in whole or in part.**
 - [S60](bugs/S60-two-voters-to-forget.md): with two voters gone, the commands that `upwell status` gave did not bring the cluster back.
+- [S420](bugs/S420-backup-and-empty-disk.md): an old backup and an empty disk outvoted the good machine.
 - [S70](bugs/S70-large-input-left-out.md): on a short disk a command's output was not recorded, and one death then killed the actor.
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to. **Still open, in whole or in part.**

@@ -102,7 +102,7 @@ class Host:
             f"--machine={self.names[self.index]}",
             f"--rack=rack-{self.index % RACKS}",
             f"--store-bytes={psutil.virtual_memory().total // (4 * self.nodes_each)}",
-            *(self.founding if founds else [f"--join={self.address}"]),
+            *(["--found", *self.founding] if founds else [f"--join={self.address}"]),
         ]
 
     def _ray_command(self, slot: int, *flags: str) -> list[str]:

@@ -38,7 +38,10 @@ would have changed the log's format, and still needed a rule for which state win
 [watermarks](S6-machine-never-returns.md) now name some other nodes of its last view, and a founder whose disk says that it is alone first hears from all of those
 (`cluster/killed_founder_on_old_disk_waits.py`). The cost: to restore a backup from when the cluster had one node, start the later ones empty, or reboot.
 
-**Still open.** After a reboot there are no watermarks (`cluster/old_founder_disk_answers_alone.py`), and no rule can do without them. Take a cluster of one
+**Thought impossible.** After a reboot there are no watermarks (`cluster/old_founder_disk_answers_alone.py`), and no rule can do without them. Take a cluster of one
 whose node restarts, and a founder that boots from a copy of that very disk while all who joined later are silent. The two have the same disk, memory and
 arguments, and hear nothing. The first must answer, so the second does. With an [empty disk](S3-second-cluster.md) the same holds even without a reboot,
 for an operator who has deleted every folder to begin anew. Nothing of the true cluster is lost. Naming another node with `--join` tells the two apart.
+
+**Fixed all the same.** "The first must answer" was wrong: unless it has `--copies 1`, a cluster of one saves nothing, and so loses nothing by waiting. It now waits for
+its cluster or for `upwell resume`. See [old disks](../old-disks.md).

@@ -25,5 +25,5 @@ At first that also took a cluster with `--copies 1`, which works alone: a retire
 (`cluster/retired_node_takes_over_new_cluster.py`). Only one that needs a second machine to save, and so has nothing to lose, now gives itself up. With `--copies 1` both
 log an error and are left as they are.
 
-**Still open.** Until the first cluster calls, the second answers as an empty one, and if a new machine joins it meanwhile both only log an error.
-That is [S1's remainder](S1-old-founder-disk.md), and has its test.
+**Until the first cluster called,** the second answered as an empty one, and stayed for good if a new machine joined it. Now a key that has founded a cluster founds no
+other without `--found` (`cluster/emptied_founder_answers_alone.py`). See [old disks](../old-disks.md).

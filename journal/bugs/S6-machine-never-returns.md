@@ -34,8 +34,8 @@ simulator had been made to excuse the second. Waiting had lost neither, so that 
 **Not taken.** A boot ID in the folder does not show that the folder was put back from a copy. A mark that a clean stop leaves on the disk is
 copied with it, and says nothing of what later lives have promised.
 
-**Still open.** After the machines themselves have restarted, a voter or a copy that stays away is waited for, until `upwell forget`
-(`cluster/power_cut_one_of_three_gone.py` and `power_cut_one_of_five_gone.py`), [as users are told](S20-nobody-said-what-to-run.md). So it is in a container that has been given a new `/dev/shm`.
+**What no system can fix,** and the guarantees now say so. After the machines themselves have restarted, a voter or a copy that stays away is waited for, until `upwell forget`.
+So is a voter after all have been killed, since [S24](S24-moved-folders-come-back.md) was fixed. That is [as users are told](S20-nobody-said-what-to-run.md). So it is in a container that has been given a new `/dev/shm`.
 No rule can do better and keep the data.
 Take a shard on A, B and C, and two runs:
 1. Power fails at time *t*. All return with their own disks, but for C, which is gone.

@@ -46,8 +46,15 @@ pub enum Verb {
     Retry(Subject),
     /// Give up a node's shard that is quarantined or has no copy left. What depends on it fails, with no way back
     DeclareLost(Subject),
-    /// Stop listing a node that is down. Its data stays on the others, and if it is started again it is back
+    /// Stop listing a node that is down, and waiting for it. If it is started again it is back
+    ///
+    /// Its data stays on the others. But if they all restarted and are waiting for it, they go on from their own disks,
+    /// and whatever only its disk has is lost. That is nothing, unless one of theirs is an old copy or empty.
     Forget(Forget),
+    /// Have a cluster whose disks may be old go on from them. Whatever was saved after them is lost
+    ///
+    /// `upwell status` says when a cluster waits for this. First start every node that can be started.
+    Resume(Resume),
     /// Run one node in the foreground, for real machines
     Node(Box<Node>),
     /// Under `srun`: start a node on each allocated machine, run a script on them, and clear up
@@ -181,6 +188,12 @@ pub struct Forget {
 }
 
 #[derive(Args)]
+pub struct Resume {
+    #[command(flatten)]
+    pub target: Target,
+}
+
+#[derive(Args)]
 pub struct Status {
     #[command(flatten)]
     pub target: Target,
@@ -191,9 +204,13 @@ pub struct Status {
 
 #[derive(Args)]
 pub struct Node {
-    /// The address of the cluster to join. Without it, the node founds one
+    /// The address of the cluster to join. Without it, the node founds one, unless its key has already done so
     #[arg(long, value_name = "ADDRESS")]
     pub join: Option<Address>,
+    // Off because a founder that had lost its disk would make a second cluster. See journal/old-disks.md.
+    /// In an empty folder, found a cluster even though the key has founded one before. Give it for one start only
+    #[arg(long)]
+    pub found: bool,
     /// Where the node keeps its data, on a disk of this machine's own [default: under ~/.upwell/nodes]
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -240,9 +257,6 @@ pub struct Node {
     #[command(flatten)]
     pub timeouts: Timeouts,
 
-    /// Founds the cluster whose address, chosen beforehand, is given by --join
-    #[arg(long, hide = true, requires = "join")]
-    pub found: bool,
     /// The whole cluster of one script: no disk, no port, no copies
     #[arg(long, hide = true, conflicts_with_all = ["join", "dir", "listen", "key_file", "durability", "copies"])]
     pub embedded: bool,

@@ -30,6 +30,10 @@ pub enum Error {
          start a node with an empty folder and `--id {0}` in its place"
     )]
     TooFewVoters(NodeId),
+    #[error("no node that answers doubts its disks, so there is nothing to resume; `upwell status` shows what is down")]
+    NoDoubt,
+    #[error("that would not end the wait. {0}")]
+    StillWaiting(upwell_protocol::Awaited),
     #[error("the cluster has no living node {0}; `upwell status` lists its nodes")]
     NoSuchNode(NodeId),
     #[error("too few other machines are left to take over from node {0}; add one first, or end it with SIGTERM")]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use upwell_client::Viewing;
 use upwell_link::{Address, Fingerprint, KEY_FILE_VARIABLE, Key, tls::Tls};
-use upwell_protocol::{Charter, Durability, Resources, SPOT_LABEL};
+use upwell_protocol::{Awaited, Charter, Durability, Resources, SPOT_LABEL};
 use upwell_runtime::{Listening, Options};
 use upwell_watch::Site;
 
@@ -19,6 +19,7 @@ use crate::{ports, rotation, say, target, watch};
 /// A worker writes its title over its last argument.
 const TITLE_BYTES: usize = 48;
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
+const FOUNDING_POLL_PERIOD: Duration = Duration::from_millis(10);
 
 pub fn node(args: Node, python: &Python) -> Result<(), Error> {
     if args.embedded { embedded(&args, python) } else { standalone(&args, python) }
@@ -46,10 +47,14 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     let advertise = args.advertise.or_else(|| listen.ip().is_unspecified().then(|| SocketAddr::new(own_ip(), 0)));
     contacts.retain(|contact| *contact != listen && Some(*contact) != advertise);
 
+    let had_key = args.key_file.as_ref().is_some_and(|path| path.exists());
     let (key, dir) = key_and_dir(args, listen.port())?;
     upwell_runtime::check_folder(&dir)?;
     check_welcome(&contacts, &key)?;
+    // An empty folder cannot show that there is no cluster yet, but a key can show that there is one.
+    let has_lost_its_cluster = founds && !args.found && key.has_founded() && !upwell_runtime::has_record(&dir);
     let installed = (args.join.is_none() || args.dir.is_none()).then(|| key.install()).transpose()?;
+    let own_key_file = path::absolute(key_file(args, &key, &dir)).ok();
     let charter = charter(&args.charter);
     let http = args.http.map(watch::listen).transpose()?;
     if let Some(log) = &args.log {
@@ -59,9 +64,9 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
         dir: Some(dir.clone()),
         listen,
         advertise,
-        found: founds.then_some(charter),
+        found: (founds && !has_lost_its_cluster).then_some(charter),
         contacts,
-        key_file: path::absolute(key_file(args, &key, &dir)).ok(),
+        key_file: own_key_file.clone(),
         ..common_options(args, key.clone(), python)
     };
     Ok(upwell_runtime::run(options, |listening| {
@@ -81,10 +86,31 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
         {
             eprintln!("upwell: commands on this machine will need --address: {error}");
         }
-        if let Some(key_file) = installed.filter(|_| args.join.is_none()) {
-            explain_joining(&listening, &key, &key_file, charter);
+        if has_lost_its_cluster {
+            say(Awaited::Cluster);
+        } else if let Some(installed) = installed.filter(|_| args.join.is_none()) {
+            // A file that the user has made is left as it is.
+            let files = Vec::from_iter(own_key_file.filter(|_| !had_key).into_iter().chain([installed.clone()]));
+            std::thread::spawn(move || {
+                mark_once_founded(&listening, &key, &files);
+                explain_joining(&listening, &key, &installed, charter);
+            });
         }
     })?)
+}
+
+/// Until the cluster is on the disk, a founder that is started again must still be able to found it.
+fn mark_once_founded(listening: &Listening, key: &Key, files: &[PathBuf]) {
+    let has_view =
+        || upwell_client::local_status(&listening.socket, CONTACT_TIMEOUT).is_ok_and(|it| it.status.leader.is_some());
+    while !key.has_founded() && !has_view() {
+        std::thread::sleep(FOUNDING_POLL_PERIOD);
+    }
+    if let Err(error) = files.iter().try_for_each(|file| key.as_founded().save(file)) {
+        eprintln!(
+            "upwell: give this node --join from now on, since it cannot note that it has founded a cluster: {error}"
+        );
+    }
 }
 
 /// Contacts that are down are waited for, but if all turn this node away, waiting would not help.

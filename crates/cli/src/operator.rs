@@ -1,7 +1,7 @@
 //! Commands that change a running cluster, from any machine that has its key.
 
 use std::time::{Duration, Instant};
-use std::{collections::BTreeSet, net::SocketAddr, thread};
+use std::{collections::BTreeSet, mem, net::SocketAddr, thread};
 
 use upwell_client::Viewing;
 use upwell_link::tls::Tls;
@@ -44,9 +44,16 @@ impl Console {
     /// A view in which the node is dead, unless it answers. The voters may be waiting for it, and can then make none
     /// until they are told not to. Any others of which they have been told meanwhile are added to `nodes`.
     fn view_without(&mut self, node: NodeId, nodes: &mut BTreeSet<NodeId>) -> Result<Result<View, Awaited>, Error> {
-        let began = Instant::now();
+        let (began, mut has_warned) = (Instant::now(), false);
         loop {
-            if let Ok(view) = self.view() {
+            let view = self.view();
+            if view.is_err() && !mem::replace(&mut has_warned, true) {
+                eprintln!(
+                    "upwell: the voters are told to go on without node {node}, from their own disks. If any of those is \
+                     an old copy or empty, what was saved since may be lost"
+                );
+            }
+            if let Ok(view) = view {
                 let ask = |address| upwell_client::status(address, &self.tls, Viewing::Never, ANSWER_TIMEOUT);
                 let is_settled = |node: &NodeId| {
                     let answers = |address| ask(address).is_ok_and(|report| report.status.node == *node);
@@ -63,14 +70,19 @@ impl Console {
                     return Ok(Err(awaited.clone()));
                 }
             }
-            let tell = |endpoint| upwell_client::command(endpoint, &self.tls, Command::Forget(node), ANSWER_TIMEOUT);
-            if self.endpoints.iter().filter(|endpoint| tell(**endpoint).is_ok()).count() == 0 {
+            if self.tell_all(Command::Forget(node)) == 0 {
                 return Err(Error::NoView);
             } else if began.elapsed() > 2 * AGREEMENT_TIMEOUT {
                 return Err(Error::TooFewVoters(node));
             }
             thread::sleep(POLL_PERIOD);
         }
+    }
+
+    /// Returns how many have heard it.
+    fn tell_all(&self, command: Command) -> usize {
+        let tell = |endpoint| upwell_client::command(endpoint, &self.tls, command, ANSWER_TIMEOUT);
+        self.endpoints.iter().filter(|endpoint| tell(**endpoint).is_ok()).count()
     }
 
     fn awaited(&self) -> Option<Awaited> {
@@ -164,6 +176,16 @@ pub fn forget(Forget { node, target, .. }: &Forget) -> Result<(), Error> {
     let dead = view.listed_members().filter(|member| !member.alive).map(|member| member.info.peer.node);
     nodes.extend(dead.filter(|_| node.is_none()));
     nodes.iter().try_for_each(|node| check_forgettable(&view, *node))?;
+    for node in &nodes {
+        let waiting = view.shards.iter().filter(|(_, it)| it.primary.is_none() && it.last_proven.contains_key(node));
+        let homes = Vec::from_iter(waiting.map(|(shard, _)| shard.home().to_string())).join(", ");
+        if !homes.is_empty() {
+            eprintln!(
+                "upwell: the shards of nodes {homes} go on from the copies that are left. If all of a shard's are old, \
+                 what it saved since is lost"
+            );
+        }
+    }
     let (mut left, mut progressed) = (nodes.clone(), Instant::now());
     for round in 0.. {
         let (view, before) = (console.view()?, left.len());
@@ -179,6 +201,35 @@ pub fn forget(Forget { node, target, .. }: &Forget) -> Result<(), Error> {
         console.ask_voter(&view, round, left.iter().copied().map(Command::Forget));
     }
     say(format_args!("{} node(s) forgotten.", nodes.len()));
+    Ok(())
+}
+
+/// Returns once the cluster has a view.
+pub fn resume(target: &Target) -> Result<(), Error> {
+    let (mut console, mut doubts) = (Console::open(target)?, Vec::new());
+    let began = Instant::now();
+    loop {
+        let awaited = console.awaited();
+        match awaited.clone().filter(Awaited::is_doubt) {
+            Some(doubt) => {
+                if !doubts.contains(&doubt) {
+                    say(format_args!("Going on in spite of this: {doubt}"));
+                    doubts.push(doubt);
+                }
+                console.tell_all(Command::Resume);
+            }
+            None if console.view().is_ok() => break,
+            None => {}
+        }
+        if began.elapsed() > AGREEMENT_TIMEOUT {
+            return Err(awaited.map_or(Error::NoView, Error::StillWaiting));
+        }
+        thread::sleep(POLL_PERIOD);
+    }
+    if doubts.is_empty() {
+        return Err(Error::NoDoubt);
+    }
+    say("The cluster has gone on from the disks that it has.");
     Ok(())
 }
 

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use std::time::{Duration, Instant};
 use std::{path::Path, process::Child, thread};
 
-use upwell_protocol::{Counts, NodeId};
+use upwell_link::tls::Tls;
+use upwell_protocol::{Awaited, Command, Counts, NodeId, Status};
 
 use crate::args::{DEFAULT_COPIES, DEFAULT_RETENTION_S, Up};
 use crate::cluster::{Cluster, FolderLock, LocalNode, Settings};
@@ -20,6 +21,8 @@ use crate::{ports, say};
 const DEFAULT_NODES: u16 = 4;
 /// Long enough for a restarted node to be sent its copies on a busy machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
+/// Ample for nodes that answer this command to have called on each other.
+const MEETING_TIME: Duration = Duration::from_secs(2);
 /// Each round costs every node a handshake, and the nodes share this machine.
 const POLL_PERIOD_PER_NODE: Duration = Duration::from_millis(5);
 
@@ -132,6 +135,11 @@ fn start_and_wait(cluster: &Cluster, python: &Python) -> Result<Answers, Error> 
     })
 }
 
+/// Not that it has proof of being stale, which is for an operator to weigh.
+fn lacks_a_witness(status: &Status) -> bool {
+    matches!(status.awaited, Some(Awaited::EmptyDisks(_) | Awaited::Alone | Awaited::Contacts(_)))
+}
+
 /// Starts those of these nodes that are down, until `check` passes.
 fn keep_started(
     cluster: &Cluster,
@@ -141,7 +149,7 @@ fn keep_started(
 ) -> Result<Answers, Error> {
     cluster.key.install()?;
     let mut started: BTreeMap<NodeId, Child> = BTreeMap::new();
-    let began = Instant::now();
+    let (began, mut doubted_since) = (Instant::now(), None);
     loop {
         // In every round, since a node that was killed just before this command may have looked alive at first.
         for node in cluster.nodes().filter(|node| ids.contains(&node.id)) {
@@ -156,6 +164,16 @@ fn keep_started(
             }
         }
         let answers = ask_local_nodes(cluster);
+        // Every node that the cluster has ever had is here, so once they have met there is no better disk to wait for.
+        let is_doubted = ids.iter().all(|id| answers.contains_key(id)) && answers.values().any(lacks_a_witness);
+        doubted_since = is_doubted.then(|| doubted_since.unwrap_or_else(Instant::now));
+        if doubted_since.is_some_and(|since| since.elapsed() > MEETING_TIME) {
+            let tls = Tls::new(&cluster.key);
+            for node in cluster.nodes().filter(|node| answers.get(&node.id).is_some_and(lacks_a_witness)) {
+                // The next round tries again.
+                let _ = upwell_client::command(node.endpoint, &tls, Command::Resume, MEETING_TIME);
+            }
+        }
         match check(&answers) {
             Ok(()) => return Ok(answers),
             Err(reason) if began.elapsed() > READY_TIMEOUT => {

@@ -1,8 +1,8 @@
 //! Telling two histories of one cluster apart, and which of them is to be given up.
 //!
-//! A founder whose disk is from before anyone had joined cannot know that it is old, and recovers its council of one.
-//! Nothing of such a *fork* may reach the history that went on. Several machines fork too if all of their disks are old,
-//! but that is how an operator restores a backup, so it is never undone.
+//! Voters whose disks are all old cannot know that, and recover a council that has ended. Nothing of such a *fork* may
+//! reach the history that went on. One that a single machine began is given up. Any other may be a backup that an
+//! operator has restored, so it only stops.
 
 use upwell_protocol::coordination::{Ancestry, CouncilId};
 
@@ -13,9 +13,10 @@ pub(crate) enum Kinship {
     /// One machine took this history back to an old state, and it has fewer nodes. They set their data aside and join
     /// the other.
     Yields,
+    /// This history may lack what the other has saved, so it stops until an operator chooses.
+    Stale,
+    /// The other is the one to yield or to stop.
     Prevails,
-    /// Neither is plainly the lesser, so both are left as they are, for an operator.
-    Rivals,
 }
 
 pub(crate) fn compare(mine: &Ancestry, theirs: &Ancestry) -> Kinship {
@@ -28,14 +29,16 @@ pub(crate) fn compare(mine: &Ancestry, theirs: &Ancestry) -> Kinship {
         // If both recovered from one state, either may be the copy, and a copy may have gained the more nodes.
         is_lone && this.members < other.members && (next(other) != fork || this.members == 1)
     };
+    // Nothing shows which is the copy if both recovered from one state, so then it is the one that has come less far.
+    let progress = |ancestry: &Ancestry| (next(ancestry), ancestry.members, ancestry.version);
     if fork > mine.version.min(theirs.version) {
         Kinship::Same
     } else if yields(mine, theirs) {
         Kinship::Yields
-    } else if yields(theirs, mine) {
+    } else if yields(theirs, mine) || progress(mine) > progress(theirs) {
         Kinship::Prevails
     } else {
-        Kinship::Rivals
+        Kinship::Stale
     }
 }
 
@@ -53,21 +56,22 @@ mod tests {
     }
 
     #[test]
-    fn only_a_smaller_history_that_began_from_one_old_disk_is_given_up() {
+    fn a_history_that_began_from_old_disks_stops_and_is_given_up_only_if_it_is_smaller_and_began_from_one() {
+        use Kinship::*;
         let cluster = ancestry(&[(3, 1), (20, 2)], 30, 3);
-        for (other, kinship) in [
-            (ancestry(&[], 2, 1), Kinship::Same),
-            (ancestry(&[(3, 1)], 19, 3), Kinship::Same),
-            (ancestry(&[(3, 1), (20, 2), (31, 3)], 31, 3), Kinship::Same),
-            (ancestry(&[(3, 9)], 3, 1), Kinship::Prevails),
-            (ancestry(&[(3, 1), (5, 9), (7, 8)], 99, 2), Kinship::Prevails),
-            (ancestry(&[(3, 1), (5, 9)], 99, 3), Kinship::Rivals),
-            (ancestry(&[(3, 1)], 20, 2), Kinship::Rivals),
-            (ancestry(&[(3, 1), (9, 8)], 99, 2), Kinship::Rivals),
-            (ancestry(&[(3, 9)], 9, 4), Kinship::Rivals),
+        for (other, fates) in [
+            (ancestry(&[], 2, 1), (Same, Same)),
+            (ancestry(&[(3, 1)], 19, 3), (Same, Same)),
+            (ancestry(&[(3, 1), (20, 2), (31, 3)], 31, 3), (Same, Same)),
+            (ancestry(&[(3, 9)], 3, 1), (Prevails, Yields)),
+            (ancestry(&[(3, 1), (5, 9), (7, 8)], 99, 2), (Prevails, Yields)),
+            (ancestry(&[(3, 1), (5, 9)], 99, 3), (Prevails, Stale)),
+            (ancestry(&[(3, 1)], 20, 2), (Stale, Prevails)),
+            (ancestry(&[(3, 1), (9, 8)], 99, 2), (Prevails, Stale)),
+            (ancestry(&[(3, 9)], 9, 4), (Stale, Prevails)),
+            (ancestry(&[(3, 1), (20, 4)], 30, 3), (Stale, Stale)),
         ] {
-            assert_eq!(compare(&cluster, &other), kinship, "{other:?}");
-            assert_eq!(compare(&other, &cluster) == Kinship::Yields, kinship == Kinship::Prevails);
+            assert_eq!((compare(&cluster, &other), compare(&other, &cluster)), fates, "{other:?}");
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
-use upwell_protocol::coordination::{Ancestry, Body, ClusterId, Message, Position, Request};
+use upwell_protocol::coordination::{Ancestry, Body, ClusterId, Message, Position, Request, Rival};
 use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
     Awaited, Charter, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, Time, Timeouts,
@@ -12,7 +12,7 @@ use upwell_protocol::{
 use crate::ancestry::{self, Kinship};
 use crate::clock::Clock;
 use crate::courier::Courier;
-use crate::disk::Record;
+use crate::disk::{Caveats, Record};
 use crate::genesis::{GENESIS, genesis};
 use crate::joining::Joining;
 use crate::leader::Leader;
@@ -21,6 +21,7 @@ use crate::office::Office;
 use crate::outbox::{Event, Outbox};
 use crate::petitions::Petitions;
 use crate::random::Random;
+use crate::recovery::Recovery;
 use crate::relay::Relay;
 use crate::topology;
 use crate::watch::Watch;
@@ -28,6 +29,8 @@ use crate::watch::Watch;
 enum Life {
     Joining(Box<Joining>),
     Member(Watch),
+    /// It has met a rival. It starts again once that is on its disk.
+    Stopping,
     Expelled,
 }
 
@@ -59,7 +62,7 @@ impl Coordinator {
     pub fn new(
         info: NodeInfo,
         found: Option<Charter>,
-        mut contacts: Vec<SocketAddr>,
+        contacts: Vec<SocketAddr>,
         files: Files,
         timeouts: Timeouts,
         seed: u64,
@@ -69,11 +72,9 @@ impl Coordinator {
         let mut random = Random::new(seed ^ me.incarnation.0.rotate_left(32));
         let record = Record::read(&files);
         let mut outbox = Outbox::new(me.address, record.as_ref());
+        let remembered = record.as_ref().map(|record| record.contacts.clone()).unwrap_or_default();
         let ledger = match record {
-            Some(record) => {
-                contacts.extend(&record.contacts);
-                Ledger::recall(me, record)
-            }
+            Some(record) => Ledger::recall(me, record),
             None if files.is_empty() => Ledger::new(me, found.map(|charter| genesis(me, charter, &mut random))),
             None => {
                 outbox.log(LogEvent::RecordUnreadable);
@@ -83,8 +84,9 @@ impl Coordinator {
         if let Some(state) = ledger.state() {
             outbox.stamp_with(state);
         }
+        ledger.rivals().standing().into_iter().for_each(|it| outbox.log(LogEvent::Awaits(Awaited::Rival(it.node))));
         let mut coordinator = Coordinator {
-            life: Life::Joining(Box::new(Joining::new(info.clone(), contacts))),
+            life: Life::Joining(Box::new(Joining::new(info.clone(), contacts, remembered))),
             info,
             timeouts,
             clock: Clock::new(now),
@@ -120,7 +122,7 @@ impl Coordinator {
             return self.handle_other_cluster(from, theirs, message.body);
         }
         // A founder keeps quiet until its cluster is on disk, or a power loss could leave others in a phantom one.
-        if !self.is_founding() && !matches!(self.life, Life::Expelled) {
+        if !self.is_founding() && !self.is_over() {
             self.receive(now, from, message, is_relayed);
         }
     }
@@ -188,15 +190,20 @@ impl Coordinator {
     /// Asks that a dead node be neither listed nor waited for any more. This too must be repeated. It needs no view.
     pub fn forget(&mut self, now: Time, node: NodeId) {
         let now = self.stir(now);
-        let voters = match (self.ledger.state(), &self.life) {
-            (Some(state), _) => state.council.seats.iter().map(|seat| seat.address).collect(),
-            (None, Life::Joining(joining)) => joining.contacts().to_vec(),
-            (None, _) => Vec::new(),
-        };
-        voters.into_iter().for_each(|voter| self.outbox.send(voter, Body::Gone(node)));
+        self.tell_voters(Body::Gone(node));
         if let Some(peer) = self.view.as_ref().and_then(|view| Some(view.members.get(&node)?.info.peer)) {
             self.request(now, Request::Withdraw(peer, Duty::Forgotten));
         }
+    }
+
+    /// Gives an operator's word to go on in spite of a doubt or a rival. It must be repeated, and needs no view.
+    pub fn resume(&mut self, now: Time) {
+        self.stir(now);
+        while let Some(rival) = self.ledger.rivals().standing().filter(|_| !self.is_over()) {
+            self.ledger.note_rival(Rival { is_overruled: true, ..rival }, &mut self.outbox);
+        }
+        self.office.recovery.iter_mut().for_each(Recovery::vouch);
+        self.tell_voters(Body::Resume);
     }
 
     /// Fires timers, and appends all that is to be done. It costs next to nothing when nothing is due.
@@ -233,10 +240,10 @@ impl Coordinator {
     }
 
     pub fn awaited(&self) -> Option<Awaited> {
-        let is_alone = self.ledger.state().is_some_and(|state| state.view.members.keys().eq([&self.info.peer.node]));
-        match &self.life {
-            Life::Joining(joining) if is_alone && !joining.doubters().is_empty() => {
-                Some(Awaited::Contacts(joining.doubters().to_vec()))
+        match (&self.life, self.ledger.rivals().standing()) {
+            (_, Some(rival)) => Some(Awaited::Rival(rival.node)),
+            (Life::Joining(joining), _) if joining.contacts().is_empty() && self.cluster().is_none() => {
+                Some(Awaited::Cluster)
             }
             _ => self.office.recovery.as_ref()?.awaited.clone(),
         }
@@ -244,6 +251,19 @@ impl Coordinator {
 
     fn stir(&mut self, now: Time) -> Time {
         *self.due.insert(self.clock.advance(now))
+    }
+
+    fn is_over(&self) -> bool {
+        matches!(self.life, Life::Stopping | Life::Expelled)
+    }
+
+    fn tell_voters(&mut self, body: Body) {
+        let voters = match (self.ledger.state(), &self.life) {
+            (Some(state), _) => state.council.seats.iter().map(|seat| seat.address).collect(),
+            (None, Life::Joining(joining)) => joining.contacts().to_vec(),
+            (None, _) => Vec::new(),
+        };
+        voters.into_iter().for_each(|voter| self.outbox.send(voter, body.clone()));
     }
 
     fn is_founding(&self) -> bool {
@@ -281,6 +301,23 @@ impl Coordinator {
                 return self.ledger.note_position(from.address, position);
             }
         }
+        let is_own_history = last_recovery == self.outbox.last_recovery();
+        match (&body, self.ledger.rivals().standing()) {
+            (Body::Rival(rival), _) if is_own_history => return self.handle_rival(from, *rival),
+            (Body::Rival(_), _) => return,
+            // Those that are only behind must be able to catch up, and so learn whose history this is.
+            (Body::Pull | Body::News(_) | Body::State(_), _) | (_, None) => {}
+            (_, Some(rival)) => return self.outbox.send(from.address, Body::Rival(rival)),
+        }
+        if let (Body::Referral { .. }, Some(later)) = (&body, self.ledger.remembered_beyond(position.version)) {
+            self.outbox.send(from.address, Body::Ancestry(later.clone()));
+        }
+        // A leader that it has never met shows that this node is new.
+        if let (Body::Referral { leader: Some(leader), known_as: None, .. }, Some(cluster)) = (&body, cluster)
+            && *leader == from
+        {
+            self.ledger.enrol(cluster, from.address, &mut self.outbox);
+        }
         let same_council = position.council == mine.council;
         let gets_no_answer = match body {
             Body::Beat(_) | Body::Request { .. } => true,
@@ -311,17 +348,53 @@ impl Coordinator {
 
     fn handle_ancestry(&mut self, from: Peer, position: Position, mine: Ancestry, theirs: Ancestry) {
         match (ancestry::compare(&mine, &theirs), self.outbox.cluster()) {
-            (Kinship::Same, _) => self.ledger.note_position(from.address, position),
-            (Kinship::Prevails, _) => self.outbox.send(from.address, Body::Ancestry(mine)),
+            (Kinship::Same, _) => {
+                self.note_remembered(from, position, &theirs);
+                self.ledger.note_position(from.address, position);
+            }
             (Kinship::Yields, Some(cluster)) => self.give_up_history(from, cluster, theirs),
-            _ => self.log_stranger(from),
+            (Kinship::Prevails, _) => {
+                self.log_stranger(from);
+                self.outbox.send(from.address, Body::Ancestry(mine));
+            }
+            (Kinship::Yields | Kinship::Stale, _) => {
+                let last_recovery = ancestry::last_recovery(&theirs.recoveries);
+                self.log_stranger(from);
+                self.note_rival(Rival { last_recovery, node: from.node, is_overruled: false });
+            }
+        }
+    }
+
+    /// From a node that has a state, the state itself can be had.
+    fn note_remembered(&mut self, from: Peer, position: Position, theirs: &Ancestry) {
+        if let Some(recovery) = self.office.recovery.as_mut().filter(|_| position == Position::default()) {
+            recovery.note_remembered(from.node, theirs.version);
+        }
+    }
+
+    fn handle_rival(&mut self, from: Peer, rival: Rival) {
+        self.note_rival(rival);
+        if let Some(known) = self.ledger.rivals().get(rival).filter(|known| known.is_overruled && !rival.is_overruled) {
+            self.outbox.send(from.address, Body::Rival(known));
+        }
+    }
+
+    fn note_rival(&mut self, rival: Rival) {
+        // A node without a state serves nothing, and has nowhere to write it down.
+        let is_moot = self.ledger.state().is_none() && !rival.is_overruled;
+        if is_moot || !self.ledger.note_rival(rival, &mut self.outbox) {
+            return;
+        }
+        self.tell_voters(Body::Rival(rival));
+        if !rival.is_overruled {
+            (self.life, self.office) = (Life::Stopping, Office::new(self.timeouts));
         }
     }
 
     /// A founder that has lost its disk but not its key founds a second cluster. It gives that up if it can have saved
     /// nothing, and one with the same key says that its own founder had this address.
     fn handle_other_cluster(&mut self, from: Peer, cluster: ClusterId, body: Body) {
-        let Some(state) = self.ledger.state().filter(|_| !matches!(self.life, Life::Expelled)) else {
+        let Some(state) = self.ledger.state().filter(|_| !self.is_over()) else {
             return self.log_stranger(from);
         };
         let (mine, founder) = (state.ancestry(), state.view.members.get(&state.view.registry.home()));
@@ -340,9 +413,10 @@ impl Coordinator {
     }
 
     fn give_up_history(&mut self, from: Peer, cluster: ClusterId, ancestry: Ancestry) {
-        let (me, other, contacts) = (self.info.peer.node, from.node, vec![from.address]);
+        let (me, other) = (self.info.peer.node, from.node);
         let reason = format!("node {me} had gone on from an old or empty disk, and node {other} knows a later history");
-        let record = Record { cluster, ancestry, contacts, state: None, accepted: None, promised: None };
+        let record =
+            Record::without_state(cluster, ancestry, from.address, Caveats { was_emptied: true, rivals: Vec::new() });
         self.outbox.announce(Event::Disowned { reason, files: record.to_files() });
         (self.life, self.office) = (Life::Expelled, Office::new(self.timeouts));
     }
@@ -413,7 +487,9 @@ impl Coordinator {
                 self.office.handle_recovery(now, from, position, message, &mut self.ledger, &mut self.outbox);
             }
             Body::Gone(node) => self.office.recovery.iter_mut().for_each(|recovery| recovery.give_up_on(node)),
-            Body::Raft(_) | Body::Recovery(_) | Body::Ancestry(_) | Body::Relay { .. } => {}
+            Body::Resume => self.office.recovery.iter_mut().for_each(Recovery::vouch),
+            Body::Ancestry(theirs) => self.note_remembered(from, position, &theirs),
+            Body::Raft(_) | Body::Recovery(_) | Body::Rival(_) | Body::Relay { .. } => {}
         }
     }
 
@@ -466,7 +542,11 @@ impl Coordinator {
     fn work(&mut self, now: Time) {
         loop {
             self.align(now);
-            if matches!(self.life, Life::Expelled) {
+            if matches!(self.life, Life::Stopping) && self.outbox.is_synced() {
+                self.outbox.announce(Event::Expelled { reason: "its cluster went on from old disks".to_owned() });
+                self.life = Life::Expelled;
+            }
+            if self.is_over() {
                 return;
             }
             self.ledger.poll(now, &mut self.outbox);
@@ -511,14 +591,20 @@ impl Coordinator {
 
     /// Returns whether a change was proposed.
     fn poll_council(&mut self, now: Time) -> bool {
-        let contacts_agree = matches!(&self.life, Life::Joining(joining) if joining.doubters().is_empty());
-        self.office.poll_recovery(now, contacts_agree, &mut self.ledger, &mut self.outbox);
+        if self.ledger.rivals().standing().is_some() {
+            return false;
+        }
+        let doubters = match (&self.life, self.ledger.state()) {
+            (Life::Joining(joining), Some(state)) => joining.doubters(state),
+            _ => Vec::new(),
+        };
+        self.office.poll_recovery(now, doubters, &mut self.ledger, &mut self.outbox);
         self.office.poll(now, &self.info, &mut self.ledger, &mut self.outbox, &mut self.random)
     }
 
     /// Takes up or lays down whatever roles a new state calls for.
     fn align(&mut self, now: Time) {
-        if matches!(self.life, Life::Expelled) {
+        if self.is_over() {
             return;
         }
         let Some(state) = self.ledger.state().filter(|state| state.position() != self.aligned) else { return };
@@ -540,7 +626,7 @@ impl Coordinator {
             }
             Life::Member(_) | Life::Joining(_) if is_on_record => "was declared dead",
             Life::Member(_) => "was superseded by another process with its ID",
-            Life::Joining(_) | Life::Expelled => return,
+            Life::Joining(_) | Life::Stopping | Life::Expelled => return,
         };
         let reason = format!("node {} {fate}, as of view {}", me.node, state.view.version);
         self.outbox.announce(Event::Expelled { reason });
@@ -568,8 +654,9 @@ impl Coordinator {
         let life = match &self.life {
             Life::Joining(joining) => (!self.office.is_seated()).then(|| joining.deadline()),
             Life::Member(watch) => watch.deadline(),
-            Life::Expelled => return None,
+            Life::Stopping | Life::Expelled => return None,
         };
-        earliest([life, self.ledger.deadline(), self.office.deadline()])
+        let office = self.office.deadline().filter(|_| self.ledger.rivals().standing().is_none());
+        earliest([life, self.ledger.deadline(), office])
     }
 }

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::coordination::{Ancestry, Ballot, ClusterId, Proposal, State};
+use upwell_protocol::coordination::{Ancestry, Ballot, ClusterId, Proposal, Rival, State};
 use upwell_protocol::{DiskOp, Files, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -21,9 +21,23 @@ pub struct Record {
     pub state: Option<Arc<State>>,
     pub accepted: Option<Proposal>,
     pub promised: Option<Ballot>,
+    #[serde(with = "codec::appended")]
+    pub caveats: Caveats,
+}
+
+/// Why the rest of a record is not to be relied on.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Caveats {
+    /// The node began with an empty disk, and has only been told all this since.
+    pub was_emptied: bool,
+    pub rivals: Vec<Rival>,
 }
 
 impl Record {
+    pub fn without_state(cluster: ClusterId, ancestry: Ancestry, contact: SocketAddr, caveats: Caveats) -> Self {
+        Record { cluster, ancestry, contacts: vec![contact], state: None, accepted: None, promised: None, caveats }
+    }
+
     /// The file has the record twice, since a node that is alone has nobody to learn it from again.
     pub fn read(files: &Files) -> Option<Record> {
         let file = files.get(FILE)?;

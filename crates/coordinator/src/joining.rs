@@ -1,6 +1,6 @@
 //! How a node that has just started finds the leader.
 
-use std::net::SocketAddr;
+use std::{collections::BTreeSet, net::SocketAddr};
 
 use upwell_protocol::coordination::{Body, State};
 use upwell_protocol::{Duration, Incarnation, NodeInfo, Peer, Time};
@@ -17,7 +17,9 @@ pub(crate) struct Joining {
     info: NodeInfo,
     contacts: Vec<SocketAddr>,
     next_contact: usize,
-    /// The contacts that may know of a later state.
+    /// How many other nodes it was told of, apart from those on its disk.
+    told_of: usize,
+    /// Those of them that may know of a later state.
     doubters: Vec<SocketAddr>,
     knocked_this_round: Vec<SocketAddr>,
     last_round: Time,
@@ -30,14 +32,17 @@ pub(crate) struct Joining {
 }
 
 impl Joining {
-    pub fn new(info: NodeInfo, mut contacts: Vec<SocketAddr>) -> Self {
-        contacts.retain(|contact| *contact != info.peer.address);
-        contacts.sort();
-        contacts.dedup();
+    pub fn new(info: NodeInfo, told_of: Vec<SocketAddr>, remembered: Vec<SocketAddr>) -> Self {
+        let me = info.peer.address;
+        let others = |all: &[SocketAddr]| BTreeSet::from_iter(all.iter().copied().filter(|other| *other != me));
+        let contacts = Vec::from_iter(&others(&told_of) | &others(&remembered));
+        // One name may stand for a node's addresses of both kinds.
+        let doubters = Vec::from_iter(others(&told_of).into_iter().filter(|other| other.is_ipv4() == me.is_ipv4()));
         Joining {
             next_contact: info.peer.node.0 as usize,
             info,
-            doubters: contacts.clone(),
+            told_of: doubters.len(),
+            doubters,
             contacts,
             knocked_this_round: Vec::new(),
             last_round: Time::default(),
@@ -61,8 +66,11 @@ impl Joining {
         &self.contacts
     }
 
-    pub fn doubters(&self) -> &[SocketAddr] {
-        &self.doubters
+    /// If it was told of more nodes than this state has ever had, those of them that may have joined since.
+    pub fn doubters(&self, state: &State) -> Vec<SocketAddr> {
+        let members = &state.view.members;
+        let is_unknown = |contact: &SocketAddr| members.values().all(|member| member.info.peer.address != *contact);
+        self.doubters.iter().copied().filter(|contact| self.told_of >= members.len() && is_unknown(contact)).collect()
     }
 
     /// Whether a node that has no state should get it from a contact. A newcomer waits for its parent in the tree,
@@ -94,7 +102,7 @@ impl Joining {
                 return;
             }
         }
-        outbox.send(from.address, Body::Join { info: Box::new(self.info.clone()), replaces: known_as });
+        outbox.send_when_synced(from.address, Body::Join { info: Box::new(self.info.clone()), replaces: known_as });
     }
 
     pub fn poll(&mut self, now: Time, state: Option<&State>, outbox: &mut Outbox) {

@@ -2,11 +2,12 @@
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 
-use upwell_protocol::coordination::{Ancestry, Ballot, Body, Delta, Position, Proposal, State};
+use upwell_protocol::coordination::{Ancestry, Ballot, Body, ClusterId, Delta, Position, Proposal, Rival, State};
 use upwell_protocol::{Durability, Duration, Peer, Time};
 
 use crate::ancestry::{self, Kinship};
-use crate::{disk::Record, outbox::Outbox, topology};
+use crate::disk::{Caveats, Record};
+use crate::{outbox::Outbox, rivals::Rivals, topology};
 
 /// A node that is further behind than this is sent the whole state.
 const RECENT_DELTAS: usize = 64;
@@ -23,6 +24,9 @@ pub(crate) struct Ledger {
     promised: Option<Ballot>,
     /// What its disk said, which counts until it has a state.
     remembered: Option<Ancestry>,
+    /// It may have taken part in decisions of which it has no record.
+    was_emptied: bool,
+    rivals: Rivals,
     recent: VecDeque<Arc<Delta>>,
     /// The position that this node last told its children of.
     spread: Position,
@@ -33,11 +37,24 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn new(me: Peer, state: Option<Arc<State>>) -> Self {
-        let (accepted, promised, remembered, recent, spread, next_pull) = Default::default();
-        Ledger { me, state, accepted, promised, remembered, recent, spread, ahead: None, next_pull }
+        let (accepted, promised, remembered, rivals, recent, spread, next_pull) = Default::default();
+        let was_emptied = state.is_none();
+        Ledger {
+            me,
+            state,
+            accepted,
+            promised,
+            remembered,
+            was_emptied,
+            rivals,
+            recent,
+            spread,
+            ahead: None,
+            next_pull,
+        }
     }
 
-    pub fn recall(me: Peer, Record { ancestry, mut state, mut accepted, mut promised, .. }: Record) -> Self {
+    pub fn recall(me: Peer, Record { ancestry, mut state, mut accepted, mut promised, caveats, .. }: Record) -> Self {
         // A council of one has decided what it has written down, and the node's log may already follow from that.
         if let Some(state) = state.as_mut().filter(|state| state.council.seats.len() == 1)
             && let Some(proposal) = accepted.take()
@@ -45,7 +62,40 @@ impl Ledger {
             apply(Arc::make_mut(state), &proposal.delta);
             promised.take_if(|_| proposal.delta.council.is_some());
         }
-        Ledger { accepted, promised, remembered: Some(ancestry), ..Ledger::new(me, state) }
+        let (was_emptied, rivals) = (caveats.was_emptied, Rivals(caveats.rivals));
+        Ledger { accepted, promised, remembered: Some(ancestry), was_emptied, rivals, ..Ledger::new(me, state) }
+    }
+
+    /// For a node that its cluster has never heard of, and that is about to join. It has lost nothing, and without this
+    /// record a power cut just as it is given a seat would leave it looking as if it had.
+    pub fn enrol(&mut self, cluster: ClusterId, leader: SocketAddr, outbox: &mut Outbox) {
+        if self.was_emptied && self.ancestry().is_none() {
+            self.was_emptied = false;
+            let ancestry = Ancestry { recoveries: Vec::new(), version: 0, members: 0 };
+            outbox.write(Record::without_state(cluster, ancestry, leader, Caveats::default()).write());
+        }
+    }
+
+    pub fn was_emptied(&self) -> bool {
+        self.was_emptied
+    }
+
+    pub fn rivals(&self) -> &Rivals {
+        &self.rivals
+    }
+
+    /// Writes it down, if it is news. Returns whether it was.
+    pub fn note_rival(&mut self, rival: Rival, outbox: &mut Outbox) -> bool {
+        let is_news = self.rivals.note(rival);
+        if is_news {
+            self.write(outbox);
+        }
+        is_news
+    }
+
+    /// What its disk remembers, if that is more than a recovery from this version could find out.
+    pub fn remembered_beyond(&self, version: u64) -> Option<&Ancestry> {
+        self.remembered.as_ref().filter(|mine| self.state.is_none() && mine.version > version + 1)
     }
 
     /// `None` if this node has never seen a cluster.
@@ -103,7 +153,7 @@ impl Ledger {
     pub fn adopt(&mut self, state: Arc<State>, outbox: &mut Outbox) {
         let before = self.position();
         let is_kin = self.ancestry().is_none_or(|mine| ancestry::compare(&mine, &state.ancestry()) == Kinship::Same);
-        if is_kin && state.view.version > before.version {
+        if is_kin && state.view.version > before.version && self.remembered_beyond(state.view.version).is_none() {
             let new_council = state.council.id != before.council;
             self.state = Some(state);
             self.recent.clear();
@@ -143,6 +193,7 @@ impl Ledger {
         self.next_pull = Time::default();
         if let Some(state) = &self.state {
             outbox.stamp_with(state);
+            self.was_emptied &= !topology::is_living(&state.view, self.me);
         }
         if new_council {
             self.promised = None;
@@ -186,6 +237,7 @@ impl Ledger {
             state: state.veterans.contains(&self.me.node).then(|| state.clone()),
             accepted: self.accepted.clone(),
             promised: self.promised,
+            caveats: Caveats { was_emptied: self.was_emptied, rivals: self.rivals.0.clone() },
         };
         outbox.write(record.write());
     }

@@ -1,5 +1,7 @@
 //! A node's part in the council, if it has any: its seat, the leader's desk, and the recovery of a lost majority.
 
+use std::net::SocketAddr;
+
 use upwell_protocol::coordination::{CouncilId, Position, RaftMessage, RecoveryMessage, State};
 use upwell_protocol::{Incarnation, NodeInfo, Peer, Time, Timeouts, earliest};
 
@@ -92,10 +94,10 @@ impl Office {
         }
     }
 
-    pub fn poll_recovery(&mut self, now: Time, contacts_agree: bool, ledger: &mut Ledger, outbox: &mut Outbox) {
+    pub fn poll_recovery(&mut self, now: Time, doubters: Vec<SocketAddr>, ledger: &mut Ledger, outbox: &mut Outbox) {
         if let Some(recovery) = &mut self.recovery {
             recovery.note_standing(now, standing(self.seat.as_ref()), &self.lives);
-            recovery.poll(now, contacts_agree, ledger, outbox);
+            recovery.poll(now, doubters, ledger, outbox);
         }
     }
 

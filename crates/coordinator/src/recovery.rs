@@ -1,16 +1,17 @@
 //! Carrying on after restarts have left a council without a leader.
 //!
 //! A restarted voter's disk may be old or empty, so a majority of such disks proves nothing. Instead a *quorum* of the
-//! council's nodes, in whatever lives they now have, takes part in one round of Paxos for the next version. That is all
-//! of them, or else a majority that are *sure* to have lost nothing since they were seated. A good disk then reveals a
-//! delta that may have been committed, and that delta is decided again. When there is none, the decision is a new
-//! council of those that took part. A disk that remembers an earlier council gets nowhere, since the others answer with
-//! the later state instead of a promise.
+//! council's nodes, in whatever lives they now have, takes part in one round of Paxos for the next version: see
+//! [`crate::quorum`]. A good disk then reveals a delta that may have been committed, and that delta is decided again.
+//! When there is none, the decision is a new council of those that took part. A disk that remembers an earlier council
+//! gets nowhere, since the others answer with the later state instead of a promise.
+//!
+//! While there is a *doubt*, which is any sign that the council ended long ago, nothing is decided without an operator.
 //!
 //! A promise costs a voter its seat. So none is asked for until a quorum has said that it is *stranded*.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use upwell_protocol::coordination::{
     Ballot, Body, Council, CouncilId, Delta, Position, Proposal, Rank, RecoveryMessage, State,
@@ -18,13 +19,14 @@ use upwell_protocol::coordination::{
 use upwell_protocol::events::LogEvent;
 use upwell_protocol::{Awaited, Duration, Incarnation, NodeId, NodeInfo, Peer, Time, Timeouts};
 
+use crate::quorum::{Evidence, Turnout};
 use crate::{ledger::Ledger, outbox::Outbox, plan, random::Random};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that turns up at a new address stands for its seat only once the seat's holder has been silent this long.
 const MOVED_AFTER: Duration = Duration::from_millis(2000);
-/// A founder whose disk says that it is alone listens this long for a cluster that knows better.
-const LONE_GRACE: Duration = Duration::from_millis(1000);
+/// Voters that have all restarted listen this long for a cluster that knows better.
+const GRACE: Duration = Duration::from_millis(1000);
 /// Machines seldom start at the same moment, so a shorter wait for one is not worth a warning.
 const NOTABLE_WAIT: Duration = Duration::from_secs(10);
 /// How long a node leaves the floor to another convener. It doubles each time that its own ballot is outbid.
@@ -63,6 +65,8 @@ struct Holder {
     successor: Option<Peer>,
     /// The latest life that is known to have lost nothing since the seat's.
     sure: Peer,
+    /// The latest life that has said that it began with an empty disk.
+    emptied: Option<Peer>,
     /// When it last said that it is stranded, and whether it was still seated.
     stranded: Option<(Time, bool)>,
     /// An operator has said that it will not return, and it has not been heard since.
@@ -72,6 +76,15 @@ struct Holder {
 impl Holder {
     fn peer(&self) -> Peer {
         self.successor.unwrap_or(self.seat)
+    }
+
+    fn evidence(&self) -> Evidence {
+        match self.successor {
+            None => Evidence::Unbroken,
+            life if life == self.emptied => Evidence::Empty,
+            Some(life) if life == self.sure => Evidence::Sure,
+            Some(_) => Evidence::Disk,
+        }
     }
 
     /// If it has lately said that it is stranded, whether it was still seated.
@@ -95,9 +108,13 @@ pub(crate) struct Recovery {
     has_been_stuck: bool,
     next_canvass: Time,
     quorum_since: Option<Time>,
-    /// The voters for lack of which there is no quorum, if the rest could go on without them.
+    /// A doubt, or the voters for lack of which there is no quorum, if the rest could go on without them.
     pub awaited: Option<Awaited>,
-    logged_absent: Vec<NodeId>,
+    logged_wait: Option<Awaited>,
+    /// The latest version that a node without a state remembers.
+    remembered: Option<(u64, NodeId)>,
+    /// An operator has said to go on in spite of any doubt.
+    is_vouched_for: bool,
     pause: Duration,
     paused_until: Time,
     attempt: Option<Attempt>,
@@ -108,8 +125,15 @@ pub(crate) struct Recovery {
 impl Recovery {
     /// `None` unless this node, in some life, has a seat on the state's council.
     pub fn new(now: Time, info: &NodeInfo, state: &State, timeouts: Timeouts, seed: u64) -> Option<Self> {
-        let holder =
-            |&seat| Holder { seat, seat_last_heard: now, successor: None, sure: seat, stranded: None, is_gone: false };
+        let holder = |&seat| Holder {
+            seat,
+            seat_last_heard: now,
+            successor: None,
+            sure: seat,
+            emptied: None,
+            stranded: None,
+            is_gone: false,
+        };
         state.council.includes(info.peer.node).then(|| Recovery {
             info: info.clone(),
             council: state.council.clone(),
@@ -123,7 +147,9 @@ impl Recovery {
             next_canvass: now,
             quorum_since: None,
             awaited: None,
-            logged_absent: Vec::new(),
+            logged_wait: None,
+            remembered: None,
+            is_vouched_for: false,
             pause: FIRST_PAUSE,
             paused_until: now,
             attempt: None,
@@ -158,6 +184,15 @@ impl Recovery {
         self.holders.iter_mut().for_each(|holder| holder.is_gone |= holder.seat.node == node);
     }
 
+    /// It counts only as the answer to a doubt that has been shown.
+    pub fn vouch(&mut self) {
+        self.is_vouched_for |= self.awaited.as_ref().is_some_and(Awaited::is_doubt);
+    }
+
+    pub fn note_remembered(&mut self, node: NodeId, version: u64) {
+        self.remembered = self.remembered.max(Some((version, node)));
+    }
+
     pub fn handle_message(
         &mut self,
         now: Time,
@@ -170,6 +205,9 @@ impl Recovery {
         let is_stranded = self.is_stranded(now);
         let holder = self.holders.iter_mut().find(|holder| holder.peer() == from);
         match (message, holder) {
+            (RecoveryMessage::Canvass, _) if is_stranded && ledger.was_emptied() => {
+                outbox.send(from.address, Body::Recovery(RecoveryMessage::Emptied));
+            }
             (RecoveryMessage::Canvass, _) if is_stranded => {
                 let (is_seated, is_sure) = (self.standing.0 != Standing::Unseated, self.is_sure);
                 outbox.send(from.address, Body::Recovery(RecoveryMessage::Stranded { is_seated, is_sure }));
@@ -194,6 +232,9 @@ impl Recovery {
                     holder.sure = from;
                 }
             }
+            (RecoveryMessage::Emptied, Some(holder)) => {
+                (holder.stranded, holder.emptied) = (Some((now, false)), Some(from));
+            }
             (RecoveryMessage::Promise { ballot, info, accepted }, Some(_)) => match &mut self.attempt {
                 Some(attempt) if ballot == attempt.ballot => {
                     attempt.promises.insert(from.node, Promise { info: *info, version: position.version, accepted });
@@ -210,15 +251,12 @@ impl Recovery {
         }
     }
 
-    /// `contacts_agree` says that no node that this one was told of knows a later state.
-    pub fn poll(&mut self, now: Time, contacts_agree: bool, ledger: &mut Ledger, outbox: &mut Outbox) {
+    /// `doubters` are nodes that this one was told of, and that may know a later state.
+    pub fn poll(&mut self, now: Time, doubters: Vec<SocketAddr>, ledger: &mut Ledger, outbox: &mut Outbox) {
         let Some(state) = ledger.state().cloned() else { return };
         self.note_sender(now, self.info.peer, state.position());
         self.awaited = None;
-        // A voter that is alone because the other was forgotten still has that one among its contacts.
-        let is_unopposed = contacts_agree || state.view.members.len() > 1;
-        let may_act = self.holders.len() > 1 || (is_unopposed && now - self.started >= LONE_GRACE);
-        if !may_act || !self.is_stranded(now) {
+        if !self.is_stranded(now) {
             (self.next_check, self.quorum_since) = (None, None);
             return;
         }
@@ -227,7 +265,10 @@ impl Recovery {
             self.holders.iter().for_each(|it| outbox.send(it.peer().address, Body::Recovery(RecoveryMessage::Canvass)));
         }
         self.next_check = Some(self.next_canvass);
-        let Some(present) = self.may_convene(now) else { return self.note_wait(now, outbox) };
+        let Some(present) = self.may_convene(now) else { return self.show_wait(now, self.absentees(now), outbox) };
+        if let Some(doubt) = self.doubt(&state, &present, doubters).filter(|_| !self.is_vouched_for) {
+            return self.show_wait(now, Some(doubt), outbox);
+        }
 
         self.attempt.take_if(|attempt| attempt.base != state.position());
         let mut attempt = self.attempt.take().unwrap_or_else(|| {
@@ -240,7 +281,9 @@ impl Recovery {
         if attempt.delta.is_none() && present.iter().all(has_promised) {
             attempt.choose(now, &state, self.info.peer, self.random.draw());
         }
-        let is_decided = self.is_quorum(&Vec::from_iter(attempt.accepted_by.iter().copied()));
+        let is_decided = self.judge(&Vec::from_iter(attempt.accepted_by.iter().copied()), |turnout| {
+            turnout.is_quorum() && (self.is_vouched_for || !turnout.rests_on_empty_disks())
+        });
         if let Some(delta) = attempt.delta.clone().filter(|_| is_decided) {
             ledger.commit(delta, outbox);
             self.next_check = Some(now);
@@ -270,13 +313,28 @@ impl Recovery {
         }
     }
 
-    /// Whoever is gone, it meets every majority.
-    fn is_quorum(&self, peers: &[Peer]) -> bool {
-        let (majority, is_in) = (self.council.majority(), |holder: &Holder| peers.contains(&holder.peer()));
-        let present = || self.holders.iter().filter(|holder| is_in(holder));
-        let is_everybody = self.holders.iter().all(|holder| holder.is_gone || is_in(holder));
-        (is_everybody && present().count() + majority > self.holders.len())
-            || present().filter(|holder| holder.peer() == holder.sure).count() >= majority
+    fn judge(&self, peers: &[Peer], rule: impl FnOnce(Turnout) -> bool) -> bool {
+        let (present, absent): (Vec<_>, Vec<_>) = self.holders.iter().partition(|it| peers.contains(&it.peer()));
+        let present = Vec::from_iter(present.into_iter().map(Holder::evidence));
+        let gone = absent.iter().filter(|holder| holder.is_gone).count();
+        rule(Turnout { seats: self.holders.len(), present: &present, gone })
+    }
+
+    /// A reason to think that this quorum's council may have ended.
+    fn doubt(&self, state: &State, present: &[Peer], doubters: Vec<SocketAddr>) -> Option<Awaited> {
+        let with = |evidence| self.holders.iter().filter(move |holder| holder.evidence() == evidence);
+        let is_any_unbroken = with(Evidence::Unbroken).any(|holder| present.contains(&holder.seat));
+        if let Some((_, node)) = self.remembered.filter(|(version, _)| *version > state.view.version + 1) {
+            Some(Awaited::Later(node))
+        } else if !doubters.is_empty() && !is_any_unbroken {
+            Some(Awaited::Contacts(doubters))
+        } else if self.judge(present, |turnout| turnout.rests_on_empty_disks()) {
+            Some(Awaited::EmptyDisks(with(Evidence::Empty).map(|holder| holder.seat.node).collect()))
+        } else {
+            // One that can save nothing alone loses nothing by waiting.
+            (self.judge(present, |turnout| turnout.is_alone_and_unsure()) && state.view.copies_to_save() > 1)
+                .then_some(Awaited::Alone)
+        }
     }
 
     /// If so, returns the nodes that are stranded too. They are a quorum, and the rest have been given time to turn up.
@@ -286,23 +344,28 @@ impl Recovery {
         // While all of them have their seats, an election does as well, if they are a majority.
         let has_lost_seats = self.holders.iter().filter_map(answer).any(|is_seated| !is_seated);
         let is_needed = has_lost_seats || present.len() < self.council.majority();
-        self.quorum_since = (is_needed && self.is_quorum(&present)).then(|| self.quorum_since.unwrap_or(now));
+        self.quorum_since = (is_needed && self.judge(&present, |turnout| turnout.is_quorum()))
+            .then(|| self.quorum_since.unwrap_or(now));
         let has_waited = now - self.quorum_since? >= self.timeouts.failure || present.len() == self.holders.len();
-        (has_waited && now >= self.paused_until).then_some(present)
+        let has_listened = now - self.started >= GRACE || self.holders.iter().any(|holder| holder.successor.is_none());
+        (has_waited && has_listened && now >= self.paused_until).then_some(present)
     }
 
-    fn note_wait(&mut self, now: Time, outbox: &mut Outbox) {
+    fn absentees(&self, now: Time) -> Option<Awaited> {
         let absent = self.holders.iter().filter(|it| !it.is_gone && it.answer(now, self.timeouts).is_none());
         let absent: Vec<_> = absent.map(|holder| holder.seat.node).collect();
         let gone = Vec::from_iter(self.holders.iter().filter(|it| it.is_gone).map(|holder| holder.seat.node));
-        let waited = now - self.standing.1;
-        let is_stuck = self.quorum_since.is_none() && waited >= self.timeouts.failure;
-        if is_stuck && !absent.is_empty() && absent.len() + gone.len() < self.council.majority() {
-            if waited >= NOTABLE_WAIT && absent != self.logged_absent {
-                self.logged_absent.clone_from(&absent);
-                outbox.log(LogEvent::AwaitsVoters(absent.clone()));
-            }
-            self.awaited = Some(Awaited::Voters { absent, gone });
+        let is_stuck = self.quorum_since.is_none() && now - self.standing.1 >= self.timeouts.failure;
+        (is_stuck && !absent.is_empty() && absent.len() + gone.len() < self.council.majority())
+            .then_some(Awaited::Voters { absent, gone })
+    }
+
+    fn show_wait(&mut self, now: Time, awaited: Option<Awaited>, outbox: &mut Outbox) {
+        self.awaited = awaited;
+        if let Some(awaited) = self.awaited.clone().filter(|_| now - self.standing.1 >= NOTABLE_WAIT)
+            && self.logged_wait.replace(awaited.clone()).as_ref() != Some(&awaited)
+        {
+            outbox.log(LogEvent::Awaits(awaited));
         }
     }
 

@@ -16,6 +16,9 @@ use crate::{Error, hex, private, random, unhex};
 /// Names a key file to use in place of those in the [`key_folder`].
 pub const KEY_FILE_VARIABLE: &str = "UPWELL_KEY_FILE";
 
+/// The second line of a key's file, once that is true. Copies of the file have it too.
+const FOUNDED_MARK: &str = "# This key has founded a cluster.";
+
 /// What precedes an Ed25519 seed in PKCS #8 (RFC 8410, section 7).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
@@ -24,6 +27,8 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 pub struct Key {
     seed: [u8; 32],
     identity: Arc<CertifiedKey>,
+    /// Its file says that it has founded a cluster.
+    is_marked: bool,
 }
 
 /// Names a key, and so a cluster, without giving it away. It only finds keys: handshakes compare all of one.
@@ -44,15 +49,18 @@ impl Key {
         let private = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &seed].concat());
         let signer = rustls::crypto::ring::sign::any_eddsa_type(&private).expect("any 32 bytes are an Ed25519 seed");
         let public = CertificateDer::from(signer.public_key().expect("Ed25519 has public keys").to_vec());
-        Key { seed, identity: Arc::new(CertifiedKey::new(vec![public], signer)) }
+        Key { seed, identity: Arc::new(CertifiedKey::new(vec![public], signer)), is_marked: false }
     }
 
     pub fn load(path: &Path) -> Result<Self, Error> {
         let malformed = || io::Error::new(io::ErrorKind::InvalidData, "expected 64 hexadecimal digits");
         private::open_file(path)
             .and_then(io::read_to_string)
-            .and_then(|text| unhex(text.trim()).ok_or_else(malformed))
-            .map(Self::from_seed)
+            .and_then(|text| {
+                let unmarked = text.trim().strip_suffix(FOUNDED_MARK);
+                let seed = unhex(unmarked.unwrap_or(&text).trim()).ok_or_else(malformed)?;
+                Ok(Key { is_marked: unmarked.is_some(), ..Self::from_seed(seed) })
+            })
             .map_err(|source| Error::KeyFile { path: path.to_owned(), source })
     }
 
@@ -65,6 +73,9 @@ impl Key {
             let draft = path.with_extension(hex(&random::<8>()));
             let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
             writeln!(file, "{}", hex(&self.seed))?;
+            if self.is_marked {
+                writeln!(file, "{FOUNDED_MARK}")?;
+            }
             file.sync_all()?;
             fs::rename(&draft, path)?;
             File::open(folder)?.sync_all()
@@ -75,7 +86,17 @@ impl Key {
     /// Saves the key where [`Key::find`] looks, so that an address is all that this user needs. Returns that path.
     pub fn install(&self) -> Result<PathBuf, Error> {
         let path = self.fingerprint().path();
-        self.save(&path).map(|()| path)
+        Key { is_marked: self.has_founded(), ..self.clone() }.save(&path).map(|()| path)
+    }
+
+    /// Whether its own file says so, or the one that this user has installed.
+    pub fn has_founded(&self) -> bool {
+        self.is_marked || Self::load(&self.fingerprint().path()).is_ok_and(|installed| installed.is_marked)
+    }
+
+    /// The same key, for a file that says that it has founded a cluster.
+    pub fn as_founded(&self) -> Self {
+        Key { is_marked: true, ..self.clone() }
     }
 
     /// The key of this cluster, from the file that [`KEY_FILE_VARIABLE`] names or else from the [`key_folder`].

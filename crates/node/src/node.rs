@@ -159,6 +159,7 @@ impl Node {
             }
 
             Input::Command(Command::Forget(node)) => self.coordinator.forget(now, node),
+            Input::Command(Command::Resume) => self.coordinator.resume(now),
 
             Input::WorkerStarted(session, _) if self.is_leaving() => self.commons.outbox.push(Output::Close(session)),
             Input::WorkerStarted(session, variables) => {

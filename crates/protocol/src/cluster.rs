@@ -338,6 +338,8 @@ pub enum Command {
     Retry(ShardId),
     /// Stop listing a dead node, and waiting for its vote or its copies.
     Forget(NodeId),
+    /// Go on from the disks that there are, though they may be old.
+    Resume,
 }
 
 /// One node's account of the cluster.

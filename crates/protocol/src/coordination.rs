@@ -169,6 +169,21 @@ pub enum Body {
         to: SocketAddr,
         carried: Box<Carried>,
     },
+    /// For the voters, from an operator: go on from the disks that you have.
+    Resume,
+    /// For a node of the sender's own history.
+    Rival(Rival),
+}
+
+/// Another history of the cluster, which may have saved what this one lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rival {
+    /// It names that history.
+    pub last_recovery: Option<CouncilId>,
+    /// The node of it that was met.
+    pub node: NodeId,
+    /// An operator has said to go on all the same.
+    pub is_overruled: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -279,4 +294,6 @@ pub enum RecoveryMessage {
         delta: Arc<Delta>,
     },
     Accepted(Ballot),
+    /// In place of `Stranded`, from a voter that began with an empty disk.
+    Emptied,
 }

@@ -25,7 +25,7 @@ pub enum LogEvent {
     /// This node has the same key, but belongs to another cluster or to another history of this one. It is ignored.
     OtherHistory(Peer),
     /// The other voters would be enough to go on, if an operator vouched for their disks.
-    AwaitsVoters(Vec<NodeId>),
+    Awaits(crate::Awaited),
 
     /// A neighbour's heartbeats have stopped, or say that it does not hear this node's.
     Reported {

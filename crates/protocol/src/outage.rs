@@ -111,9 +111,28 @@ pub enum Awaited {
         /// An operator has said so of these, and no view has been made since.
         gone: Vec<NodeId>,
     },
-    /// Its disk says that it is alone, but these may know better.
+    /// It was told of more nodes than its disk remembers, and these are silent.
     Contacts(Vec<SocketAddr>),
+    /// These voters have lost their disks, and the rest are too few to show that theirs are the latest.
+    EmptyDisks(Vec<NodeId>),
+    /// Its disk says that it is alone, and so can save nothing.
+    Alone,
+    /// This node remembers a later state than the voters do.
+    Later(NodeId),
+    /// This node is of another history, which may have saved what this one lacks.
+    Rival(NodeId),
+    /// It has no data and no contacts, and was not to found a cluster.
+    Cluster,
 }
+
+impl Awaited {
+    /// Whether [`crate::Command::Resume`] ends the wait.
+    pub fn is_doubt(&self) -> bool {
+        !matches!(self, Awaited::Voters { .. } | Awaited::Cluster)
+    }
+}
+
+const RESUME: &str = "`upwell resume` goes on from these disks, and loses whatever was saved after them.";
 
 impl fmt::Display for Awaited {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -121,15 +140,42 @@ impl fmt::Display for Awaited {
             Awaited::Voters { absent: nodes, .. } => write!(
                 f,
                 "The cluster waits for nodes {}, whose disks may be the latest. Start them, or if they will never \
-                 return, run {}.",
+                 return, run {}. That loses whatever only those disks have.",
                 list(nodes),
                 list(&Vec::from_iter(nodes.iter().map(|node| format!("`upwell forget {node}`"))))
             ),
             Awaited::Contacts(addresses) => write!(
                 f,
-                "The founder's disk may be from before the nodes at {} joined, so it waits for them. Start them. Or, \
-                 to go on from that disk alone, reboot its machine and start it without `--join`.",
+                "The disks may be from before the nodes at {} joined, so the cluster waits for those. Start them. If \
+                 they will never return, {RESUME}",
                 list(addresses)
+            ),
+            Awaited::EmptyDisks(nodes) => write!(
+                f,
+                "Nodes {} have empty disks, and the rest may be old, so the cluster waits for a node that knows better. \
+                 Start any that is down. If there is none, {RESUME}",
+                list(nodes)
+            ),
+            Awaited::Alone => write!(
+                f,
+                "This node's disk says that it is alone, but it may be from before others joined, so it waits for \
+                 them. Start them. If there are none, {RESUME}"
+            ),
+            Awaited::Later(node) => write!(
+                f,
+                "Node {node} remembers more than the voters do, so their disks are old. Start the nodes that are down. \
+                 If you are restoring a backup, {RESUME}"
+            ),
+            Awaited::Rival(node) => write!(
+                f,
+                "These nodes have stopped: they went on from old disks, and node {node} knows another history of the \
+                 cluster. To keep that one, start these with --join and empty folders. To keep this one, do so with \
+                 the other's nodes, and run `upwell resume`. Whichever is not kept is lost."
+            ),
+            Awaited::Cluster => write!(
+                f,
+                "This node has no data, and its key has already founded a cluster, so it waits for that one to call. \
+                 Start it with --join and another node's address. To found a new cluster instead, give --found once."
             ),
         }
     }

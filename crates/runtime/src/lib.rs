@@ -22,7 +22,7 @@ mod tests;
 mod tokens;
 
 pub use debugging::{Playback, PlaybackError, Recordings};
-pub use disk::{LOG_FOLDER, check_folder, check_format, is_vacant_folder_of, remove_watermarks};
+pub use disk::{LOG_FOLDER, check_folder, check_format, has_record, is_vacant_folder_of, remove_watermarks};
 use host::Host;
 use life::{Core, Ending, Life};
 pub use options::{Error, Listening, Options};

@@ -70,6 +70,8 @@ pub enum Fault {
     DeclareLost(HostId),
     /// An operator says that this dead node will not return.
     Forget(HostId),
+    /// An operator tells every node to go on from the disks that there are.
+    Resume,
     PlantPanic(Plant),
     FixPanics,
     /// An operator asks every node to run the quarantined shard of this one again.

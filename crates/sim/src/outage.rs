@@ -1,7 +1,7 @@
 //! Every node is killed or loses power in the middle of a random workload, and not all comes back as it was: a machine
 //! never returns, or one disk or two are old, or the founder has the one from before anyone had joined.
 
-use upwell_protocol::Duration;
+use upwell_protocol::{Awaited, Duration};
 
 use crate::audit::audit;
 use crate::cluster::Damage;
@@ -50,7 +50,6 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
     sim.run_until(Duration::from_secs(3), |sim| sim.activity().requests >= requests)?;
 
     let gone = Some(rng.below(machines)).filter(|gone| old.is_none_or(|old| old != *gone && machines > 3));
-    // A founder that was only killed knows its first disk for what it is, and makes no fork.
     let how = if rng.percent(if damage == Damage::First { 10 } else { 50 }) { Death::Killed } else { Death::PowerLost };
     // In place of a machine that is gone.
     let second_old = gone.filter(|_| old.is_some() && damage == Damage::Old && machines > 3 && rng.percent(50));
@@ -61,13 +60,17 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
         let downtime = if damage.is_some() { rng.span_ms(10..=500) } else { rng.span_ms(1_000..=12_000) };
         sim.strike(Fault::Stop { hosts: vec![host], how, damage, downtime });
     }
+    // The founder makes a fork only if an operator tells it to.
+    if damage == Damage::First && rng.percent(80) {
+        sim.wait_for(A_WHILE, |sim| sim.statuses().any(|status| status.awaited == Some(Awaited::Alone)))?;
+        sim.strike(Fault::Resume);
+    }
     sim.outlast_faults()?;
 
-    // After a power cut any disk may be old. After a kill, one that is old is known to be, but two of four are too few.
-    let needs_operator = gone.filter(|_| how == Death::PowerLost || (old.is_some() && machines == 4));
+    // No voter has been running all along, so any disk may be old.
     let limit = sim.now() + RECOVERY_LIMIT;
     while !sim.wait_for(5 * A_WHILE, Simulation::is_whole)? && sim.now() < limit {
-        needs_operator.into_iter().for_each(|gone| sim.strike(Fault::Forget(gone)));
+        gone.into_iter().for_each(|gone| sim.strike(Fault::Forget(gone)));
     }
     sim.require(Promise::Recovery, A_WHILE, Simulation::is_whole)?;
     audit(sim)

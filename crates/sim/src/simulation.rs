@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeSet, fmt::Write, rc::Rc, sync::Arc};
 
-use upwell_protocol::{Command, Duration, NodeId, Peer, Placement, ShardConfig, ShardId, Status, Time, View};
+use upwell_protocol::{Awaited, Command, Duration, NodeId, Peer, Placement, ShardConfig, ShardId, Status, Time, View};
 
 use crate::client::Driver;
-use crate::cluster::Host;
+use crate::cluster::{Host, address_of};
 use crate::context::{Activity, Context, DriverId, Event, HostId};
 use crate::fault::{Death, Fault};
 use crate::oracle::{Oracle, Promise, Violation};
@@ -161,8 +161,21 @@ impl Simulation {
             if self.has_operator && self.cx.rng.percent(RETRY_PERCENT) {
                 self.retry_quarantined();
             }
+            if self.statuses().filter_map(|status| status.awaited).any(|awaited| self.is_in_vain(awaited)) {
+                self.strike(Fault::Resume);
+            }
         }
         Ok(true)
+    }
+
+    /// Whether the voters have a doubt that no node could ever settle, and that the faults have given them cause for.
+    fn is_in_vain(&self, awaited: Awaited) -> bool {
+        match awaited {
+            // Of two voters, one that has restarted and one that was emptied look like a backup and an empty disk.
+            Awaited::EmptyDisks(nodes) => nodes.len() == 1,
+            Awaited::Contacts(contacts) => self.members().all(|host| !contacts.contains(&address_of(host.id))),
+            _ => false,
+        }
     }
 
     fn retry_quarantined(&mut self) {
@@ -284,6 +297,7 @@ impl Simulation {
             Fault::Forget(node) => {
                 self.hosts.iter_mut().for_each(|host| host.command(Command::Forget(NodeId(node as u32)), cx));
             }
+            Fault::Resume => self.hosts.iter_mut().for_each(|host| host.command(Command::Resume, cx)),
             Fault::PlantPanic(plant) => cx.tripwire.plant(plant),
             Fault::FixPanics => cx.tripwire.clear(),
             Fault::Retry(home) => {

@@ -1,7 +1,7 @@
 # Bug S1: fixed.
-"""A script outlives a power cut, after which the founder boots first, from its first disk, and a new machine joins it.
-The script goes back to the founder, which has never heard of it. Right: it waits for the true cluster, and its actor
-still has its 100."""
+"""A script outlives a power cut, after which the founder boots first, from its first disk, and is told to go on with a
+new machine. The script goes back to the founder, which has never heard of it. Right: it waits for the true cluster, and
+its actor still has its 100."""
 
 from _tools import *
 
@@ -32,6 +32,7 @@ def main():
         sh(f"rm -r {founder.dir} && cp -a {DIR}/image {founder.dir}")
     founder.join(address)
     newcomer = Machine(4).join(address)
+    assert CONTROL or upwell("resume", "--address", address).returncode == 0
     assert CONTROL or wait_until(lambda: is_whole(address_of(address, newcomer), 2), 30)
     threading.Timer(6, lambda: [machine.start() for machine in others]).start()
     return differs(attempt(lambda: ray.get(account.add.remote(0)), 50), 100)

@@ -12,7 +12,7 @@ def main():
     kill_nodes(lone)
     if not CONTROL:
         pair = [Machine(1), Machine(2)]
-        form(pair, "--key-file", KEY)
+        form(pair, "--found", "--key-file", KEY)
         kill_nodes(*pair)
     lone.start()
     return differs(ask(address, BALANCE, 15), "100")

@@ -1,13 +1,16 @@
 # Bug S6: fixed.
-"""Every node of five is killed in a cluster with `memory` durability, and one never comes back. Each shard that had a
-copy on it waits for an operator, although its other two copies have every record. Right: it goes on by itself."""
+"""Every node is killed in a cluster with `memory` durability, and one that does not vote never comes back. Its shard
+waits for an operator, although its other two copies have every record. Right: it goes on by itself."""
 
 from _tools import *
 
 
 def main():
-    *survivors, last = machines = [Machine(n) for n in range(1, 6)]
-    address = form(machines, "--durability", "memory")
+    machines = [Machine(n) for n in range(1, 7)]
+    address = address_of(form(machines, "--durability", "memory"), *machines)
+    voters = [node["id"] for node in status(address)["nodes"] if "voter" in node["roles"]]
+    [last] = [machine for machine in machines if machine.id not in voters]
+    survivors = [machine for machine in machines if machine is not last]
     saved = ask(address_of(address, last), "print(ray.put(100).hex())")
 
     kill_nodes(*machines)

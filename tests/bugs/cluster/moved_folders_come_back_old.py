@@ -1,8 +1,7 @@
-# Bug S24: open.
-# Symptom: "got ValueError"
+# Bug S24: fixed.
 """Two nodes of three are killed, and go on from copies of their folders on other machines. Later all are down, and the
 first two machines, which never rebooted, start their nodes again. Their watermarks are as old as their folders, so
-they go on without the third, and the account is gone. They should wait, but cannot tell that anything has happened."""
+they go on without the third, and the account is gone. Right: they wait for it."""
 
 from _tools import *
 

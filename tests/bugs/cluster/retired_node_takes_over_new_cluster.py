@@ -13,7 +13,7 @@ def main():
     address = form(machines)
     power_off(*machines)
     shutil.rmtree(founder.dir)
-    founder.start("--key-file", KEY, "--copies", 1)
+    founder.start("--found", "--key-file", KEY, "--copies", 1)
     assert ask(address, DEPOSIT) == "100"
     logged = len(Path(founder.log).read_text())
     if not CONTROL:

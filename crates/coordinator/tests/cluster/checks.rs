@@ -77,7 +77,10 @@ pub fn is_settled(cluster: &Cluster) -> bool {
 
 pub fn describe(cluster: &Cluster) -> String {
     let nodes = cluster.nodes.iter().map(|node| {
-        let knows = node.process.as_ref().map(|process| (process.view().map(|view| view.version), process.leader()));
+        let knows = node
+            .process
+            .as_ref()
+            .map(|process| (process.view().map(|view| view.version), process.leader(), process.awaited()));
         format!("{:?}: {knows:?}\n", node.info.peer)
     });
     format!("{}{:?}", nodes.collect::<String>(), cluster.views.values().next_back())

@@ -191,6 +191,25 @@ impl Cluster {
         self.poll(index);
     }
 
+    /// Gives an operator's word to every node that runs.
+    pub fn resume(&mut self) {
+        for index in 0..self.nodes.len() {
+            if let Some(process) = &mut self.nodes[index].process {
+                process.resume(self.now);
+                self.poll(index);
+            }
+        }
+    }
+
+    pub fn awaited(&self, index: usize) -> Option<Awaited> {
+        self.nodes[index].process.as_ref()?.awaited()
+    }
+
+    /// Whether no node has a view, and so none answers.
+    pub fn is_silent(&self) -> bool {
+        self.nodes.iter().flat_map(|node| &node.process).all(|process| process.view().is_none())
+    }
+
     pub fn view(&self) -> &Arc<View> {
         self.views.values().next_back().expect("the cluster has been founded")
     }

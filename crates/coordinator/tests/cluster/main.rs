@@ -5,6 +5,7 @@ mod congestion;
 mod crowds;
 mod harness;
 mod membership;
+mod old_disks;
 mod random_faults;
 mod shards;
 mod spot;

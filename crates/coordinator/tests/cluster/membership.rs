@@ -172,18 +172,17 @@ fn two_nodes_carry_on_once_the_dead_one_returns_even_with_an_empty_disk() {
 }
 
 #[test]
-fn a_majority_of_voters_go_on_after_a_kill_and_only_all_of_them_after_a_power_cut() {
+fn only_all_of_the_voters_go_on_once_each_has_been_killed_or_has_lost_power() {
     for (size, is_sure) in (2..=5).flat_map(|size| [(size, true), (size, false)]) {
-        let needed = if is_sure { size / 2 + 1 } else { size };
         for gone in 0..size {
             let mut cluster = Cluster::of(size, 8);
             let version = cluster.view().version;
             (0..size).for_each(|index| if is_sure { cluster.kill(index) } else { cluster.power_off(index) });
             let order: Vec<_> = (1..=size).map(|step| (gone + step) % size).collect();
-            order[..needed - 1].iter().for_each(|index| cluster.start_with(*index, Some(CHARTER), Vec::new()));
+            order[..size - 1].iter().for_each(|index| cluster.start_with(*index, Some(CHARTER), Vec::new()));
             cluster.run_for(ms(10_000));
             assert!(cluster.nodes.iter().flat_map(|node| &node.process).all(|process| process.view().is_none()));
-            cluster.start_with(order[needed - 1], None, Vec::new());
+            cluster.start_with(order[size - 1], None, Vec::new());
             cluster.settle();
             assert!(cluster.view().version > version);
         }
@@ -317,8 +316,8 @@ fn a_founder_with_a_disk_from_when_it_was_alone_does_not_carry_on_alone() {
     cluster.settle();
 }
 
-/// Five nodes and two that do not vote, all of them off. The founder has its first disk, and has run alone on it until
-/// its version is the higher.
+/// Five nodes and two that do not vote, all of them off. The founder has its first disk, and has been told to run alone
+/// on it until its version is the higher.
 fn founder_on_a_fork() -> Cluster {
     let cluster = Cluster::of(1, 10);
     let old_disk = cluster.nodes[0].disk.clone();
@@ -329,6 +328,8 @@ fn founder_on_a_fork() -> Cluster {
     while cluster.views.keys().max() <= true_views.keys().max() {
         cluster.start_with(0, Some(CHARTER), Vec::new());
         cluster.run_for(ms(2000));
+        cluster.resume();
+        cluster.run_for(ms(1000));
     }
     cluster.views = true_views;
     cluster
@@ -374,6 +375,8 @@ fn a_fork_is_known_as_one_though_its_founder_crashed_just_as_it_began() {
     let true_views = std::mem::take(&mut cluster.views);
     cluster.nodes[0].disk = old_disk;
     cluster.start_with(0, Some(CHARTER), Vec::new());
+    cluster.run_until(|cluster| cluster.awaited(0).is_some());
+    cluster.resume();
     while cluster.views.is_empty() {
         cluster.run_for(Duration::from_micros(1));
     }

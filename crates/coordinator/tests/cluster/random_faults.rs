@@ -1,6 +1,6 @@
 //! Faults drawn from a seed. The harness checks every view on the way.
 
-use upwell_protocol::{Files, NodeId};
+use upwell_protocol::{Awaited, Files, NodeId};
 
 use crate::harness::{CHARTER, Cluster, ms};
 
@@ -75,6 +75,12 @@ fn calm_down(cluster: &mut Cluster, lasting_cuts: &[(usize, usize)]) {
         }
     }
     cluster.run_for(ms(5000));
+    // Of two voters, one that has restarted and one with an empty disk look just like an old backup and an empty disk.
+    let is_one_empty = |awaited| matches!(awaited, Awaited::EmptyDisks(nodes) if nodes.len() == 1);
+    while (0..cluster.nodes.len()).filter_map(|index| cluster.awaited(index)).any(is_one_empty) {
+        cluster.resume();
+        cluster.run_for(ms(5000));
+    }
     cluster.settle();
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use upwell_protocol::*;
 
 use crate::checks::proven;
-use crate::harness::{CHARTER, Cluster, ms};
+use crate::harness::{CHARTER, Cluster, address, ms};
 
 fn holders(cluster: &Cluster, home: usize) -> BTreeSet<usize> {
     proven(cluster.shard(home)).iter().map(|peer| peer.node.0 as usize).collect()
@@ -13,6 +13,10 @@ fn holders(cluster: &Cluster, home: usize) -> BTreeSet<usize> {
 
 fn kill_and_bury(cluster: &mut Cluster, victims: &[usize]) {
     victims.iter().for_each(|victim| cluster.power_off(*victim));
+    // The leader calls on them all at once, so that one view buries them.
+    let (leader, now) = (cluster.leader(), cluster.now);
+    let process = cluster.nodes[leader].process.as_mut().unwrap();
+    victims.iter().for_each(|victim| process.handle_refused(now, address(*victim)));
     cluster.run_until(|cluster| victims.iter().all(|victim| !cluster.is_listed(*victim)));
 }
 
@@ -105,6 +109,12 @@ fn after_all_are_killed_every_shard_goes_on_without_any_one_machine_in_whatever_
             let (next, pause) = (cluster.below(off.len() as u64), cluster.below([10, 500, 3000][seed as usize % 3]));
             cluster.restart(off.remove(next as usize));
             cluster.run_for(ms(pause));
+        }
+        // No voter has been running all along, so one that is missing is waited for. A copy is not.
+        if cluster.view().voters.contains(&NodeId(gone as u32)) {
+            cluster.run_for(ms(10_000));
+            assert!(cluster.is_silent());
+            cluster.forget((gone + 1) % 9, gone);
         }
         cluster.settle();
     }

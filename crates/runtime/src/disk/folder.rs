@@ -144,6 +144,11 @@ pub fn is_vacant_folder_of(dir: &Path, cluster: Fingerprint) -> bool {
         && File::open(dir).is_ok_and(|lock| lock.try_lock().is_ok() && lock.unlock().is_ok())
 }
 
+/// Whether the folder says which cluster it belongs to, however damaged that is.
+pub fn has_record(dir: &Path) -> bool {
+    !is_empty(&dir.join("coordinator")) && dir.join("coordinator").exists()
+}
+
 /// Refuses a folder that is another user's, or that is neither a node's nor as good as empty. It changes nothing.
 pub fn check_folder(dir: &Path) -> Result<(), Error> {
     let refused = |source| Error::Refused { dir: dir.to_owned(), source };

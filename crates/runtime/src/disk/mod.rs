@@ -13,7 +13,7 @@ mod writer;
 
 use std::{io, path::Path};
 
-pub use folder::{Folder, LOG_FOLDER, check_folder, check_format, is_vacant_folder_of, list, sync_folder};
+pub use folder::{Folder, LOG_FOLDER, check_folder, check_format, has_record, is_vacant_folder_of, list, sync_folder};
 pub use scrub::LogScrubber;
 pub use volume::VolumeWriter;
 pub use watermarks::{WatermarkFile, remove_watermarks};

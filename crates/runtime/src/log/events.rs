@@ -117,11 +117,12 @@ fn write(event: LogEvent) {
             "this folder has data but no readable record of its cluster, so no cluster is founded in it. The node \
              waits for its own: give it --join if that does not find it"
         ),
-        LogEvent::AwaitsVoters(voters) => warn!(
-            voters = list(&voters),
+        LogEvent::Awaits(upwell_protocol::Awaited::Voters { absent, .. }) => warn!(
+            voters = list(&absent),
             "the cluster waits for these voters, whose disks may be the latest. If one will never return, `upwell \
              forget NODE` goes on without it"
         ),
+        LogEvent::Awaits(awaited) => warn!("{awaited}"),
         LogEvent::OtherHistory(peer) => error!(
             node = %peer.node,
             address = %peer.address,

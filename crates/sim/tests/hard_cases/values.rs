@@ -1,6 +1,6 @@
 //! Results whose makers or copies are lost.
 
-use upwell_protocol::{Failure, NodeId, Placement, ShardId};
+use upwell_protocol::{Awaited, Failure, NodeId, Placement, ShardId};
 use upwell_sim::workload::scenes::{self, Scene};
 use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library};
 use upwell_sim::{Damage, Death, Fault, HostId, Promise, finish_work};
@@ -94,6 +94,11 @@ fn an_actor_whose_replay_needs_a_lost_value_dies_rather_than_go_on_from_another_
         let (how, downtime) = (Death::Killed, PAUSE / 8);
         sim.strike(Fault::Stop { hosts: vec![AWAY, AWAY + 1, AWAY + 2], how, damage: Some(Damage::Emptied), downtime });
         sim.accept_loss(&[ShardId(AWAY as u32)]);
+        // They are most of the voters too.
+        sim.require(Promise::Recovery, PATIENCE, |sim| {
+            sim.statuses().any(|status| matches!(status.awaited, Some(Awaited::EmptyDisks(_))))
+        })?;
+        sim.strike(Fault::Resume);
         sim.require(Promise::Recovery, PATIENCE, |sim| {
             sim.view().is_some_and(|view| view.is_lost(ShardId(AWAY as u32)))
         })?;

@@ -1,0 +1,53 @@
+# Old disks: who may go on after a restart
+
+**Problem.** Three bugs were thought impossible to fix: [S1](bugs/S1-old-founder-disk.md), [S3](bugs/S3-second-cluster.md) and
+[S24](bugs/S24-moved-folders-come-back.md). Each proof showed only that a cluster cannot both go on and be safe. A fourth,
+[S420](bugs/S420-backup-and-empty-disk.md), showed that the trouble is not the founder's alone: any council that has ended comes back if
+all of its nodes turn up without the news. We now choose safety, and ask an operator where nothing can be known.
+
+## The rules
+
+`coordinator/src/quorum.rs` has the first three, and the model checker runs that very code.
+
+| Rule | Closes | Costs |
+|---|---|---|
+| A majority does without the rest only if one of them has been running all along | S24 | If every voter was killed and one stays away, `upwell forget` |
+| An empty disk takes part in a recovery, but is no part of its majority | S420 | `upwell resume` if most voters lose their disks at once. Of two, that is one, if the other has restarted too |
+| A council of one waits after a reboot, unless it can save alone | S1 | `upwell resume` if the founder reboots before anybody has joined |
+| A key founds one cluster, and its file says so | S3 | `--found`, to use a key again |
+| Voters that were told of more nodes than they remember wait for those | Backups of every voter, if `--join` lists the later nodes | `upwell resume` if a listed machine never joined |
+| They also wait if a node without a seat remembers a later version | The same | `upwell resume`, or an empty folder, when a backup is restored |
+| Voters that have all restarted listen for a second | A running cluster has time to call | That second, at each `upwell up` |
+| A history that finds itself stale stops, on every node and through restarts | Whatever is left | |
+
+`upwell up` has every node that there ever was before it, so it gives the operator's word itself. It does not overrule proof of being stale.
+
+## Options
+
+**Drop the sure majority altogether.** That was the plan, and would have brought [A3](bugs/A3-four-of-five.md) back. But a sure disk has all that
+its *seat* did, and can lack only what a copy of the folder did in a recovery. A copy is never sure, so that recovery had every voter, among them any
+process that is still running. One such process in the majority is therefore enough, and A3 stays fixed.
+
+**Allow for one old disk besides any number of empty ones.** Then three voters could not go on after a power cut with one disk replaced,
+which is far commoner than what it guards against: an old disk, an empty one, and a third voter that had been declared dead before. The model shows that
+fork, and the rule about rivals stops it when a good node appears.
+
+**Found only with `--found`.** The cleanest, but every documented way to start a cluster would have broken. A new key cannot belong to
+any cluster, so only a used one needs the flag. A key that was made by hand is marked in `~/.upwell/keys`, and not in the user's file. If that
+folder is lost with the disk, nothing is left that differs from a first start. The address is printed only once the cluster is on the disk and the key is marked.
+
+**Stop both of two rivals.** A stray pair of backups could then stop a healthy cluster. If only one side recovered at the fork, it is the
+stale one for certain. If both did, the one with fewer members, and then the lower version, stops.
+
+## What we got wrong
+
+- A new node looks emptied until it has written something, and the leader seats it in the very view that admits it. A power cut just then left a
+  founder and an "empty" disk, waiting for an operator. A node now writes a record before it asks to join, if the leader has never heard of it. That is one sync.
+- An emptied voter learns the state from the others, and writes it down. After a second restart it would have passed for a good disk, so the record says how it began.
+- A node without a seat used to take any state of its history, and so overwrote the later version that it remembered.
+
+## Evidence
+
+`cargo test -p upwell-model --test succession -- --nocapture` searches changes of membership with backups, empty disks and moved folders. Taking away any of the first three
+rules gives a fork, and two tests show the limits. `coordinator/tests/cluster/old_disks.rs` has the other rules. The random faults of the coordinator and of the simulator
+now have an operator, who acts only when exactly one empty disk is awaited, which means a council of two.
