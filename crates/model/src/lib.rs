@@ -1,8 +1,9 @@
-//! Model checks of the three protocols that keep answers right. Nothing here is shipped.
+//! Model checks of the protocols that keep answers right. Nothing here is shipped.
 //!
 //! - [`replication`] is written by hand after `store::copies` and the coordinator's `plan::shards`.
 //! - [`calls`] drives the real `store::tables`, under a small stand-in for the node.
 //! - [`recovery`] is written by hand after the coordinator's round for a council that has lost its majority.
+//! - [`succession`] drives the real rules for who may hold that round, as councils change and disks go bad.
 //!
 //! Each says what it leaves out. A check visits every state within the bounds that its test gives, and says nothing
 //! of larger clusters or longer runs. The second model assumes what the first shows: that a saved record stays.
@@ -10,6 +11,7 @@
 pub mod calls;
 pub mod recovery;
 pub mod replication;
+pub mod succession;
 
 use std::{fmt::Debug, hash::Hash, sync::Mutex};
 
@@ -29,6 +31,7 @@ pub trait Checkable:
 impl Checkable for calls::Calls {}
 impl Checkable for recovery::Recovery {}
 impl Checkable for replication::Replication {}
+impl Checkable for succession::Succession {}
 
 /// Visits every state. Panics with the steps to one that breaks a promise, or if none shows one of the `situations`.
 pub fn assert_sound<M: Checkable>(model: M, situations: &[&'static str]) {

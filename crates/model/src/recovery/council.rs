@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use upwell_coordinator::quorum::Evidence;
+
 use super::{Budget, Defect, Recovery};
 
 type Node = usize;
@@ -48,7 +50,7 @@ pub struct Voter {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Attempt {
     ballot: Ballot,
-    promises: BTreeMap<Node, (bool, Option<Proposal>)>,
+    promises: BTreeMap<Node, (Evidence, Option<Proposal>)>,
     delta: Option<Delta>,
 }
 
@@ -67,8 +69,8 @@ pub struct Council {
     pub last_round: u8,
     /// Each is for every voter.
     sent: BTreeSet<Message>,
-    /// Who has ever accepted each, and whether it was sure when it first did. Any convener may yet hear of it.
-    acceptances: BTreeMap<(Ballot, Delta), BTreeMap<Node, bool>>,
+    /// Who has ever accepted each, and what it could show when it first did. Any convener may yet hear of it.
+    acceptances: BTreeMap<(Ballot, Delta), BTreeMap<Node, Evidence>>,
     pub decisions: BTreeSet<Delta>,
     /// Positive if later conveners rank higher, and negative if lower.
     convener: i8,
@@ -176,7 +178,7 @@ impl Council {
                 if self.voters[to].disk.promised == Some(ballot) {
                     next.voters[to].accept(Proposal { rank: Rank::Ballot(ballot), delta });
                     let acceptors = next.acceptances.entry((ballot, delta)).or_default();
-                    acceptors.entry(to).or_insert(!self.voters[to].is_unsure);
+                    acceptors.entry(to).or_insert(self.voters[to].evidence());
                     next.decisions.extend(model.is_quorum(acceptors.values().copied()).then_some(delta));
                 }
             }
@@ -197,6 +199,11 @@ impl Council {
 
     pub fn raft_can_act(&self, model: &Recovery) -> bool {
         self.seats(model).count() >= model.majority()
+    }
+
+    /// One voter is lost, and each of the others has restarted.
+    pub fn awaits_an_operator(&self) -> bool {
+        self.voters.iter().any(|it| it.is_gone) && self.voters.iter().all(|it| it.is_gone || it.has_restarted)
     }
 
     pub fn raft_has_committed(&self, model: &Recovery, delta: Delta) -> bool {
@@ -257,8 +264,8 @@ impl Council {
         if ballot > attempt.ballot {
             (self.attempt, self.last_round) = (None, ballot.round);
         } else if attempt.delta.is_none() {
-            attempt.promises.insert(from, (!self.voters[from].is_unsure, self.voters[from].disk.accepted));
-            if model.is_quorum(attempt.promises.values().map(|(is_sure, _)| *is_sure)) {
+            attempt.promises.insert(from, (self.voters[from].evidence(), self.voters[from].disk.accepted));
+            if model.is_quorum(attempt.promises.values().map(|(evidence, _)| *evidence)) {
                 let in_doubt = std::mem::take(&mut attempt.promises).into_values().flat_map(|(_, it)| it).max();
                 let in_doubt = in_doubt.filter(|_| !model.has(Defect::IgnoresWhatIsInDoubt));
                 let delta = *attempt.delta.insert(in_doubt.map_or(Delta(Rank::Ballot(ballot)), |it| it.delta));
@@ -276,6 +283,14 @@ impl Council {
 }
 
 impl Voter {
+    fn evidence(&self) -> Evidence {
+        match (self.has_restarted, self.is_unsure) {
+            (false, _) => Evidence::Unbroken,
+            (true, false) => Evidence::Sure,
+            (true, true) => Evidence::Disk,
+        }
+    }
+
     /// Returns the highest ballot that it has seen.
     fn promise(&mut self, ballot: Ballot) -> Ballot {
         let highest = self.disk.promised.map_or(ballot, |promised| promised.max(ballot));

@@ -12,6 +12,7 @@
 mod council;
 
 use stateright::{Model, Property};
+use upwell_coordinator::quorum::{Evidence, Turnout};
 
 use self::council::{Council, Rank, Step};
 
@@ -67,16 +68,16 @@ impl Recovery {
         self.voters / 2 + 1
     }
 
-    /// Of voters that each say whether they are sure to have lost nothing.
-    fn is_quorum(&self, voters: impl Iterator<Item = bool> + Clone) -> bool {
-        let needed = match self.defect {
-            Some(Defect::SettlesForAMajority) => self.majority(),
-            Some(Defect::DoesWithoutAnyOne) => self.voters - 1,
-            _ if self.forgets => self.voters - usize::from(self.budget.losses),
-            _ => self.voters,
-        };
-        let sure = voters.clone().filter(|is_sure| *is_sure && !self.has(Defect::WaitsForEveryVoter));
-        voters.count() >= needed || sure.count() >= self.majority()
+    /// An empty disk passes for an old one here, which allows more than the code does.
+    fn is_quorum(&self, voters: impl Iterator<Item = Evidence>) -> bool {
+        let present = Vec::from_iter(voters);
+        let gone = if self.forgets { usize::from(self.budget.losses) } else { 0 };
+        match self.defect {
+            Some(Defect::SettlesForAMajority) => present.len() >= self.majority(),
+            Some(Defect::DoesWithoutAnyOne) => present.len() >= self.voters - 1,
+            Some(Defect::WaitsForEveryVoter) => present.len() == self.voters,
+            _ => Turnout { seats: self.voters, present: &present, gone }.is_quorum(),
+        }
     }
 
     /// Rounds only grow, and a round is given up only for a rival, so a run that never rests would be a search that
@@ -110,6 +111,7 @@ impl Model for Recovery {
             Property::always(DECIDES, |model: &Recovery, council: &Council| {
                 council.voters.iter().all(|voter| voter.is_gone || voter.decision.is_some())
                     || council.raft_can_act(model)
+                    || (council.awaits_an_operator() && !model.forgets)
                     || !model.is_at_rest(council)
             }),
             Property::sometimes(RESEATS, |model: &Recovery, council: &Council| {
