@@ -234,6 +234,22 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good. **Still open, in whole or in part.**
 - [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore. **Still open, in whole or in part.**
 - [L70](bugs/L70-executors-loops-given-early-turns.md): a threaded actor whose executor's jobs ran their own loops hung in its replay.
+- [M1](bugs/M1-small-values.md): small values that are put kill nodes. **Still open, in whole or in part.**
+- [M2](bugs/M2-small-calls.md): the calls since a checkpoint kill nodes. **Still open, in whole or in part.**
+- [M3](bugs/M3-checkpoint-kills.md): a checkpoint kills a large actor. **Still open, in whole or in part.**
+- [M4](bugs/M4-large-value.md): one large value kills smaller machines. **Still open, in whole or in part.**
+- [M5](bugs/M5-nested-cgroup.md): a backlog ignores its node's cgroup. **Still open, in whole or in part.**
+- [M6](bugs/M6-oversized-arguments.md): a task whose arguments do not fit is retried for ever. **Still open, in whole or in part.**
+- [M7](bugs/M7-get-beyond-the-store.md): a `get` of more than the store holds is quadratic. **Still open, in whole or in part.**
+- [M8](bugs/M8-fit-alone.md): tasks that each fit in memory kill one another. **Still open, in whole or in part.**
+- [M9](bugs/M9-producers-first.md): all producers run before any consumer. **Still open, in whole or in part.**
+- [M10](bugs/M10-wide-task.md): a wide task starves. **Still open, in whole or in part.**
+- [M11](bugs/M11-no-descriptors.md): a node without descriptors tells no script. **Still open, in whole or in part.**
+- [M12](bugs/M12-one-thread.md): reserved cores get one thread. **Still open, in whole or in part.**
+- [M13](bugs/M13-leaking-actor.md): a leaking actor crashes for ever. **Still open, in whole or in part.**
+- [M14](bugs/M14-pinned-actor.md): a pinned actor is waited for without a word. **Still open, in whole or in part.**
+- [M15](bugs/M15-second-program.md): a second program waits for the first. **Still open, in whole or in part.**
+- [M16](bugs/M16-process-group.md): a `torch.distributed` group hangs after a death. **Still open, in whole or in part.**
 - [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good.
 - [O1](bugs/O1-script-exit.md): a submitted script ended without Python's exit.
 - [O2](bugs/O2-interrupted-up.md): `upwell up` erased a cluster whose first `up` was interrupted.

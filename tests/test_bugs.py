@@ -35,7 +35,11 @@ def programs():
         heading = re.match(r"# Bug (\w+): (fixed|open|open, now and then)\.\n", source)
         assert heading, f"{path} must begin by naming its bug"
         bug, state = heading.groups()
-        marks = [pytest.mark.alone] if "\n# It runs alone.\n" in source else []
+        marks = [pytest.mark.program(seconds=90 if "\n# It takes a minute or so.\n" in source else 9)]
+        if "\n# It runs alone.\n" in source:
+            marks.append(pytest.mark.alone)
+        if "\n# It needs cgroup v1.\n" in source and not Path("/sys/fs/cgroup/memory").is_dir():
+            marks.append(pytest.mark.skip(reason="It needs the memory controller of cgroup v1"))
         if state != "fixed":
             marks.append(
                 pytest.mark.xfail(reason=f"{bug} is a known issue", raises=SymptomShown, strict=state == "open")
@@ -43,7 +47,6 @@ def programs():
         yield pytest.param(path, id=f"{bug}-{path.parent.name}/{path.stem}", marks=marks)
 
 
-@pytest.mark.program(seconds=9)
 @pytest.mark.timeout(300)  # The harness ends a program sooner.
 @pytest.mark.parametrize("program", list(programs()))
 def test_the_program_gets_the_right_answer(program, tmp_path):

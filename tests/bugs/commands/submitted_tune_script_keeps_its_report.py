@@ -1,4 +1,5 @@
 # Bug O9: fixed.
+# It takes a minute or so.
 """A submitted script charges an account, and writes a compressed report before, during and after a search. It loses its
 process in the search, after it, and after closing the report. That should be whole, and the account charged once. Needs
 Ray's libraries."""

@@ -1,4 +1,5 @@
 # Bug O9: fixed.
+# It takes a minute or so.
 """A submitted script charges an account before and after each of two searches. Its node dies in each, so it is started
 afresh, and charges again. Each charge should be made once. Needs Ray's libraries."""
 

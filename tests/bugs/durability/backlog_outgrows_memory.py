@@ -1,4 +1,5 @@
 # Bug U7: fixed.
+# It takes a minute or so.
 """Eight tasks each submit jobs with 30 kB of arguments, which all wait for a model that is still loading. The node's
 memory grows without end. The producers should be held back, or be refused, or the backlog should go to disk: 1 GiB
 is the documented bound."""

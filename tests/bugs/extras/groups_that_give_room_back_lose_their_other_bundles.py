@@ -1,4 +1,5 @@
 # Bug G71: fixed.
+# It takes a minute or so.
 """Two groups take the GPU of a script whose machine is frozen, and give it back. Each has a bundle elsewhere, with
 an actor that could not be brought back. After 30 s one loses that too. Both actors should keep their state."""
 

@@ -1,4 +1,5 @@
 # Bug A1: fixed.
+# It takes a minute or so.
 """A long method's worker is killed five times, each time after it has made a hundred more calls. At the fourth the
 method fails, and all its work is undone. Right: it finishes, since crashes with progress between them are not "in a
 row"."""

@@ -1,0 +1,11 @@
+# M2: the calls since a checkpoint kill nodes
+
+**How it showed.** So do the small arguments of an actor's calls since its last checkpoint, as when a large replay buffer gets one
+frame a call.
+
+**Found by** programs written to reach the limits of `889bb94`.
+
+**Cause.** Those calls stay on the heap of every copy. The schedule rests for fifty times an image's cost, and the history's bytes
+do not shorten that.
+
+**Still open.** `tests/bugs/limits/small_calls_kill_the_cluster.py` shows it. No fix has been tried.

@@ -1,0 +1,9 @@
+# M4: one large value kills smaller machines
+
+**How it showed.** A value that is larger than another machine's memory kills that node when it is asked to keep a copy.
+
+**Found by** programs written to reach the limits of `889bb94`.
+
+**Cause.** A copy takes room for the whole blob before it writes any, and the store falls back on private memory without limit.
+
+**Still open.** `tests/bugs/limits/large_value_kills_small_machines.py` shows it. No fix has been tried.
