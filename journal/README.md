@@ -47,7 +47,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) ·
 [what every node wants at once](popular-things.md) · [when the network is full](congestion.md) · [large values in pieces](flow-control.md) · [nodes that tipped over](parcels.md) · [overflow that lasts](standing-credit.md) · [replaying on a crowded machine](crowded-replays.md)
 
-**What users meet.** [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
+**What users meet.** [A job keeps its code](a-job-keeps-its-code.md) · [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
 [results that a kill could overtake](overtaken-results.md) · [full disks](full-disks.md) · [replays that differ](divergence.md) ·
 [a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) ·
 [debugging in one process](one-process-debugging.md) · [watching](watching.md) · [replay under a debugger](replay-under-a-debugger.md)
@@ -161,7 +161,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G9](bugs/G9-group-that-fits.md): a placement group that fitted was never placed. **Still open, in whole or in part.**
 - [G10](bugs/G10-pool-initialiser-runs-again.md): a `Pool`'s initialiser made its calls a second time after a node's death.
 - [G11](bugs/G11-subclass-of-a-library.md): an actor died with its node if its class inherited from one of Ray's libraries.
-- [G12](bugs/G12-working-dir-path.md): a `working_dir` had another path on the next machine. **Still open, in whole or in part.**
+- [G12](bugs/G12-working-dir-path.md): a `working_dir` had another path on the next machine.
 - [G13](bugs/G13-shutdown-hook-is-skipped.md): `__ray_shutdown__` was skipped if the last handle went during a recovery.
 - [G14](bugs/G14-gpu-actor-goes-on-from-other-weights.md): an actor with a GPU went on from other weights than it had acknowledged. **Still open, in whole or in part.**
 - [G20](bugs/G20-joblib-counts-an-old-batch.md): after a failed call, a reused `joblib.Parallel` could raise `AttributeError`.
@@ -182,6 +182,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G331](bugs/G331-executor-hides-noise.md): an actor that had used an `Executor` was not saved after noise.
 - [G332](bugs/G332-equal-functions-fill-a-worker.md): a worker kept 256 copies of what a function had captured.
 - [G333](bugs/G333-pool-looks-at-every-row.md): a pool with an initialiser was slow to map a closure over a table.
+- [G450](bugs/G450-edit-reaches-a-running-job.md): an edit to a module reached a running job.
+- [G451](bugs/G451-submit-sends-the-nodes-folder.md): a submitted script's `working_dir="."` was the node's folder.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**
@@ -327,7 +329,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R170](bugs/R170-copy-of-numpys-generator.md): copies of NumPy's global generator all drew the same numbers.
 - [R259](bugs/R259-joblibs-old-files.md): a replay was given the names of joblib's first files, which had gone.
 - [R260](bugs/R260-joblib-outside-site-packages.md): a replay of joblib hung, or had too few results, if that was not in `site-packages`.
-- [R271](bugs/R271-childs-working-dir-is-gone.md): an actor died in its replay if its child's `working_dir` was gone. **Still open, in whole or in part.**
+- [R271](bugs/R271-childs-working-dir-is-gone.md): an actor died in its replay if its child's `working_dir` was gone.
 - [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work. **Still open, in whole or in part.**
 - [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
 - [R277](bugs/R277-replay-waits-for-a-callback.md): a replay waited 30 s for a thread's callback, in each run of a loop.
