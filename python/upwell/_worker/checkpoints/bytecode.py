@@ -4,13 +4,17 @@ from __future__ import annotations
 
 import opcode
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from types import CodeType
 from typing import NamedTuple
 
 _GLOBAL = frozenset({"LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"})
 _FLAG_BITS = {"LOAD_GLOBAL": int(sys.version_info >= (3, 11)), "LOAD_ATTR": int(sys.version_info >= (3, 12))}
 """Below the place of the name, in the argument."""
+_COPIES = "COPY", "DUP_TOP"
+
+Chain = tuple[str, ...]
+"""The names in `a.b.c`."""
 
 
 class Body(NamedTuple):
@@ -19,8 +23,8 @@ class Body(NamedTuple):
     globals: set[str]
     imports: set[str]
     imported_names: set[str]
-    assignments: set[tuple[str, ...]]
-    """Each `a.b.c = ...`, where `a` is a global, or a module that it has imported."""
+    assignments: set[Chain]
+    """Each `a.b.c = ...`, where `a` is a global, or the package of what it has imported."""
     makes_sets: bool
 
 
@@ -31,9 +35,13 @@ def with_inner(code: CodeType) -> Iterator[CodeType]:
             yield from with_inner(constant)
 
 
-def read(code: CodeType) -> Body:
+def read(code: CodeType, outer: Mapping[str, Chain] | None = None) -> Body:
+    """`outer` has what the functions around it have imported, by their variables."""
     body, makes_sets = Body(frozenset(code.co_names), set(), set(), set(), set(), False), False
-    chain: tuple[str, ...] = ()
+    imported = {name: chain for name, chain in (outer or {}).items() if name in code.co_freevars}
+    chain: Chain = ()
+    module: Chain = ()
+    last, takes_names = ("", 0), False
     for operation, argument in _instructions(code):
         chain, before = (), chain
         if operation in _GLOBAL:
@@ -41,20 +49,40 @@ def read(code: CodeType) -> Body:
             body.globals.add(*chain)
         elif operation == "LOAD_ATTR" and before:
             chain = *before, code.co_names[argument >> _FLAG_BITS[operation]]
+            if last[0] in _COPIES:  # As in `a.b += 1`.
+                body.assignments.add(chain)
         elif operation == "STORE_ATTR" and before:
             body.assignments.add((*before, code.co_names[argument]))
-        elif operation in ("LOAD_FAST", "LOAD_DEREF") and body.imports:
-            chain = tuple({_local(code, operation, argument)} & body.imports)
-        elif operation in ("IMPORT_NAME", "IMPORT_FROM"):
-            (body.imports if operation == "IMPORT_NAME" else body.imported_names).add(code.co_names[argument])
+        elif operation in _COPIES:
+            chain = before if operation == "DUP_TOP" or argument == 1 else ()
+        elif operation == "IMPORT_NAME":
+            body.imports.add(code.co_names[argument])
+            module = tuple(code.co_names[argument].split("."))
+            chain, takes_names = module[:1], last[0] != "LOAD_CONST" or code.co_consts[last[1]] is not None
+        elif operation == "IMPORT_FROM":
+            body.imported_names.add(code.co_names[argument])
+            chain = (*module, code.co_names[argument]) if takes_names else module
+        elif (body.imports or imported) and ("_FAST" in operation or "_DEREF" in operation):
+            first, second = _locals(code, operation, argument)
+            if operation.startswith("STORE_") and last[0] in ("IMPORT_NAME", "IMPORT_FROM"):
+                imported[first] = before
+            chain = imported.get(second, ()) if "LOAD_" in operation else ()
         makes_sets |= operation in ("BUILD_SET", "SET_ADD")
+        last = operation, argument
+    for inner in code.co_consts if imported else ():
+        if type(inner) is CodeType:
+            body.assignments.update(read(inner, imported).assignments)
     return body._replace(makes_sets=makes_sets)
 
 
-def _local(code: CodeType, operation: str, place: int) -> str:
+def _locals(code: CodeType, operation: str, place: int) -> tuple[str, str]:
+    """The first and the last variable of an instruction. Since Python 3.13 one may have two."""
     if sys.version_info >= (3, 11):
-        return str(code._varname_from_oparg(place))  # type: ignore[attr-defined]
-    return (code.co_varnames if operation == "LOAD_FAST" else code.co_cellvars + code.co_freevars)[place]
+        places = divmod(place, 16) if operation.count("_FAST") == 2 else (place, place)
+        first, last = map(code._varname_from_oparg, places)  # type: ignore[attr-defined]
+        return first, last
+    name = (code.co_varnames if "_FAST" in operation else code.co_cellvars + code.co_freevars)[place]
+    return name, name
 
 
 def _instructions(code: CodeType) -> Iterator[tuple[str, int]]:
