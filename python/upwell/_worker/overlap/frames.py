@@ -61,7 +61,7 @@ def _line_to_resume_at(code: CodeType, offset: int) -> int | None:
         before, call = [*before, call], instructions[len(before) + 1]
     if not call.opname.startswith("CALL") or code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
         return None
-    if _shares_variables(code, instructions) or may_keep_its_locals(code):
+    if _shares_variables(code, instructions) or may_keep_its_locals(code) or _misleads_jumps(instructions):
         return None
     depth, starts = dis.stack_effect(call.opcode, call.arg), dict(dis.findlinestarts(code))
     for each in reversed(before):
@@ -79,6 +79,21 @@ def _shares_variables(code: CodeType, instructions: list[dis.Instruction]) -> bo
     """Whether it assigns to a variable that a closure may read. The two would no longer be one."""
     has_closures = any(type(each) is CodeType and each.co_name not in _COMPREHENSIONS for each in code.co_consts)
     return has_closures and any(it.opname == "STORE_DEREF" and it.argval in code.co_cellvars for it in instructions)
+
+
+def _misleads_jumps(instructions: list[dis.Instruction]) -> bool:
+    """Python 3.10 takes all that follows a `break` to be still in its `for`. If that leads back to the function's first
+    line, a jump from there pops an iterator off an empty stack.
+    """
+    if sys.version_info >= (3, 11) or not next(it for it in instructions if it.opname != "GEN_START").is_jump_target:
+        return False
+    for loop in (it for it in instructions if it.opname == "FOR_ITER"):
+        body = [it for it in instructions if loop.offset < it.offset < loop.argval]
+        targets = [it.argval for it in body if it.opcode in dis.hasjrel or it.opcode in dis.hasjabs]
+        falls_out = not body[-1].opname.startswith(_JUMPS + _ENDS)
+        if falls_out or any(not loop.offset <= it < loop.argval for it in targets):
+            return True
+    return False
 
 
 def _go_on_alike(instructions: list[dis.Instruction], one: int, other: int) -> bool:
