@@ -2,6 +2,9 @@
 
 from typing import TYPE_CHECKING
 
+from upwell import _stored_names  # noqa: F401  # It must come before any module that has moved.
+
+# isort: split
 from upwell import (
     _lacking,
     actor,

@@ -44,9 +44,11 @@ STOP_SIGNALS = signal.SIGRTMIN + 6, signal.SIGRTMIN + 7
 _BRIEF_LIFE_S = 60
 _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
-_UNREPLAYABLE = site_of(__name__, "unreplayable")
-_OUTSIDE = site_of(__name__, "outside")
-_RESULT = site_of(__name__, "result")
+_STORED_AS = "upwell." + "_script"
+"""A part of its sites, which stays whatever this module is called."""
+_UNREPLAYABLE = site_of(_STORED_AS, "unreplayable")
+_OUTSIDE = site_of(_STORED_AS, "outside")
+_RESULT = site_of(_STORED_AS, "result")
 _RESUMED = "The script has lost its process. Its run goes on from its checkpoints, as after Tuner.restore()."
 
 
@@ -85,7 +87,7 @@ class Script:
         assert process.actor is not None
         self._attachment, self.driver = attached(), run.driver
         self._session, self._call, self._brief_lives = self._attachment.session, (path, source, argv[:]), brief_lives
-        self._began_at, self._began_on = replayed(site_of(__name__, "began"), _now_and_here)
+        self._began_at, self._began_on = replayed(site_of(_STORED_AS, "began"), _now_and_here)
         # With this beside its result, a script that has ended is never replayed.
         self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
         self._ending = threading.Lock()
