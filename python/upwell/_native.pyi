@@ -16,6 +16,7 @@ stream with tag 0, no buffers and no refs.
 """
 
 import asyncio
+import os
 from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import Future
 from types import FrameType
@@ -1118,10 +1119,19 @@ def take_brief_locks() -> list[tuple[str, bool]]:
 def has_only_changes_of(path: str, tenure: int) -> bool:
     """Whether the file and its journals are empty, or as the process that had this tenure left them."""
 
+def memory_file(name: str) -> int:
+    """As `os.memfd_create`, which conda-forge's Python lacks."""
+
 def birth_ns(fd: int) -> int | None: ...
 def image_index(image: Buffer) -> Written: ...
 def image_lacks(requirements: bytes, substitutes: Sequence[tuple[str, str]] = ()) -> list[str]:
     """Names each thing that this machine would need in order to restore the image, and has not."""
+
+def image_libraries(requirements: bytes) -> list[os.PathLike[str]]:
+    """The programs and libraries that the image does not carry."""
+
+def is_library_of_image(requirements: bytes, library: os.PathLike[str], copy: os.PathLike[str]) -> bool:
+    """Whether `copy` holds what the image knows as `library`."""
 
 def keep_spare_libraries(requirements: bytes) -> None:
     """Copies the image's libraries, so that this machine can still restore it once they have been upgraded."""

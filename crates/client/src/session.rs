@@ -133,7 +133,7 @@ impl Session {
             None => (args.to_bytes(), args.distinct_refs()),
         };
         let digest = recipe.digest(digest, needs);
-        let site = (self.author.role == Role::Worker).then(|| recipe.site(|| host.stack(), subject)).flatten();
+        let site = (self.author.role == Role::Worker).then(|| recipe.site(|it| host.stack(it), subject)).flatten();
         let making = self.lease.begin_making();
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, program| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };

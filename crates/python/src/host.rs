@@ -1,12 +1,16 @@
 //! The interpreter as the client's host, and the client's errors as Python's.
 
-use std::{hint::black_box, mem, ptr};
+mod call_sites;
+
+use std::os::fd::{IntoRawFd, RawFd};
+use std::{hint::black_box, io, mem, ptr};
 
 use pyo3::exceptions::{PyConnectionError, PyRuntimeError, PyValueError};
 use pyo3::ffi::{PyObject, PyObject_Call};
+use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
-use pyo3::{ffi, intern, prelude::*};
-use upwell_client::{Error, Host, Site};
+use rustix::fs::{MemfdFlags, memfd_create};
+use upwell_client::{Error, Host};
 
 pyo3::create_exception!(
     upwell._native,
@@ -47,8 +51,8 @@ impl Host for Interpreter<'_> {
         IS_MAIN.with(|is_main| *is_main)
     }
 
-    fn stack(&self) -> u64 {
-        users_stack(self.py).unwrap_or_default()
+    fn stack(&self, label: &str) -> u64 {
+        call_sites::users_stack(self.py, label).unwrap_or_default()
     }
 
     fn check_interrupt(&self) -> Result<(), Error> {
@@ -56,25 +60,10 @@ impl Host for Interpreter<'_> {
     }
 }
 
-/// The function and the line of each frame, as far as the worker's own, by which it ran the user's code.
-///
-/// Those of the worker that lie above these do not count, since only some processes have a wrapper around a submission.
-fn users_stack(py: Python) -> PyResult<u64> {
-    // SAFETY: the thread is attached, and the frame is borrowed or null.
-    let mut next = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) };
-    let mut stack = Site(0);
-    while let Some(frame) = next.filter(|frame| !frame.is_none()) {
-        let module = frame.getattr(intern!(py, "f_globals"))?.get_item(intern!(py, "__name__"));
-        if !module.is_ok_and(|name| name.extract::<&str>().is_ok_and(|name| name.starts_with("upwell._worker"))) {
-            let function = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_name"))?;
-            let line: Option<i64> = frame.getattr(intern!(py, "f_lineno"))?.extract()?;
-            stack = Site::of(&(stack, function.extract::<&str>()?, line));
-        } else if stack != Site(0) {
-            break;
-        }
-        next = Some(frame.getattr(intern!(py, "f_back"))?);
-    }
-    Ok(stack.0)
+/// As `os.memfd_create`, which a Python that was built for an old C library lacks.
+#[pyfunction]
+pub fn memory_file(name: &str) -> io::Result<RawFd> {
+    Ok(memfd_create(name, MemfdFlags::CLOEXEC)?.into_raw_fd())
 }
 
 /// For a call that may block. If the interpreter ends meanwhile, Python unwinds the thread, which would abort the

@@ -217,6 +217,16 @@ pub fn image_lacks(py: Python, requirements: &[u8], substitutes: Vec<(PathBuf, P
 }
 
 #[pyfunction]
+pub fn image_libraries(requirements: &[u8]) -> PyResult<Vec<PathBuf>> {
+    Ok(Requirements::decode(requirements).map_err(refused)?.libraries().map(PathBuf::from).collect())
+}
+
+#[pyfunction]
+pub fn is_library_of_image(requirements: &[u8], library: PathBuf, copy: PathBuf) -> PyResult<bool> {
+    Ok(Requirements::decode(requirements).map_err(refused)?.is_copy(&library, &copy))
+}
+
+#[pyfunction]
 pub fn keep_spare_libraries(py: Python, requirements: &[u8]) -> PyResult<()> {
     let needed = Requirements::decode(requirements).map_err(refused)?;
     py.detach(|| folder_of_spares().map(|folder| needed.keep_spares(Spares(&folder))));

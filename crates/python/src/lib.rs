@@ -48,11 +48,11 @@ mod _native {
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         cuts::{Cutter, Delta, read_chain},
         gate::Gate,
-        host::{SessionLost, ShardQuarantinedError},
+        host::{SessionLost, ShardQuarantinedError, memory_file},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{
-            birth_ns, capture_image, image_index, image_lacks, keep_spare_libraries, replace_signal_handler,
-            restore_image, try_image,
+            birth_ns, capture_image, image_index, image_lacks, image_libraries, is_library_of_image,
+            keep_spare_libraries, replace_signal_handler, restore_image, try_image,
         },
         inputs::{
             ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks,

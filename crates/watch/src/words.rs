@@ -66,6 +66,9 @@ fn why_queued(Demand { resources: needs, placement, terms, .. }: &Demand, view: 
         Placement::Node { node, soft: false } if view.working(*node).is_none() => {
             format!("may run only on node {node}, which is down")
         }
+        _ if !terms.unfit.is_empty() && !view.living_nodes().filter(is_large_enough).any(&suits) => {
+            "cannot be restored from its snapshot on any node. The log of each says what it lacks".into()
+        }
         _ if terms.seat.is_some() => format!("is waiting for {needs} in its placement group"),
         _ if !view.living_nodes().any(|info| is_large_enough(&info)) => {
             format!("needs {needs}, which no node has. It waits for such a node to join")

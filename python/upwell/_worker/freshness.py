@@ -9,11 +9,15 @@ from __future__ import annotations
 import os
 import sys
 
+import upwell
+from upwell._worker import own_source
+
 
 class Preloaded:
     """The packages that the template has imported, apart from Python's own. To install one is to rewrite its files."""
 
     def __init__(self) -> None:
+        own_source.keep(os.path.dirname(upwell.__file__))  # Upwell's own can then never be outdated.
         packages = {name: _file_of(name) for name in list(sys.modules) if "." not in name and name != "__main__"}
         self._stamps = {
             name: (file, _stamp(file))

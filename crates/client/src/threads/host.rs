@@ -15,8 +15,8 @@ pub trait Host {
         false
     }
 
-    /// Stands for the calls that this thread is inside. It is the same in every process.
-    fn stack(&self) -> u64 {
+    /// Stands for the calls that this thread is inside, as it makes a submission. It is the same in every process.
+    fn stack(&self, _label: &str) -> u64 {
         0
     }
 

@@ -105,10 +105,11 @@ impl Recipe {
 
     /// A name stands for one actor, wherever that is made. A task has a site only if it may call actors: any other can
     /// just as well be run anew.
-    pub(crate) fn site(&self, stack: impl FnOnce() -> u64, subject: Option<u16>) -> Option<CallSite> {
+    pub(crate) fn site(&self, stack: impl FnOnce(&str) -> u64, subject: Option<u16>) -> Option<CallSite> {
         let of_task = (subject.is_some() && matches!(self.kind, Kind::Task(_))).then_some(self.digest);
         let is_named = matches!(&self.kind, Kind::Actor(_, options) if options.name.is_some());
-        let hash = Hash::from(self.likeness.or(of_task)?).then_bytes(&if is_named { 0 } else { stack() }.to_le_bytes());
+        let hash = Hash::from(self.likeness.or(of_task)?)
+            .then_bytes(&if is_named { 0 } else { stack(&self.label) }.to_le_bytes());
         let Digest([a, b, c, d, ..]) = hash.into();
         Some(CallSite { stack: u32::from_le_bytes([a, b, c, d]), subject: subject.unwrap_or(0) })
     }

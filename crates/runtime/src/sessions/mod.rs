@@ -167,6 +167,12 @@ impl Sessions {
                         session.will = OpenWill::new((**will).clone(), session.pid, session.will.take());
                         self.consoles.note_will(session.pid);
                     }
+                    // The program that it is meant for may be long gone, and only an operator can help.
+                    if let Op::Warn { warning, .. } = &request.op
+                        && warning.key.starts_with("unfit:")
+                    {
+                        warn!("{}", warning.text);
+                    }
                     if let (Op::Finish(_), Some(pid)) = (&request.op, session.worker_pid()) {
                         session.note_finish();
                         self.consoles.finish_lines(pid, inbox);

@@ -85,12 +85,23 @@ fn was_a_file(mapping: &Mapping) -> bool {
     is_stand_in(mapping.path()) || !["/memfd:", "/dev/", "/SYSV"].iter().any(|kind| name.starts_with(kind))
 }
 
+/// The shared library that has this very code, if it has a file still. If not, it is copied as any other such is.
+fn add_engine(mappings: &[Mapping], files: &mut FileCatalog) -> Result<(), Declined> {
+    let own = mappings.iter().find(|mapping| mapping.range.contains(&(add_engine as *const ()).addr()));
+    if let Some(own) = own.filter(|own| !own.is_deleted() && own.path().extension() == Some("so".as_ref())) {
+        let parts = mappings.iter().filter(|mapping| mapping.path() == own.path());
+        files.add_engine(own.path(), parts.map(|part| part.offset + part.range.len() as u64).max().unwrap_or(0))?;
+    }
+    Ok(())
+}
+
 /// The regions of an image, in order.
 pub fn plan(
     mappings: &[Mapping],
     options: &Options,
     files: &mut FileCatalog,
 ) -> Result<Vec<(Region, Contents)>, Declined> {
+    add_engine(mappings, files)?;
     let mut regions = Vec::new();
     for mapping in mappings {
         let region = |range: Range<usize>, protection: ProtFlags| Region {

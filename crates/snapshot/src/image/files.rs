@@ -52,6 +52,8 @@ pub enum Purpose {
     Written,
     /// The caller answers for what it holds.
     Updated,
+    /// The library that takes the image, as far as it is mapped. It is carried, since an upgrade replaces it.
+    Engine,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +102,7 @@ impl NeededFile {
     pub fn is_carried(&self) -> bool {
         let max_bytes = if self.inode.is_some() { MAX_CARRIED_BYTES } else { MAX_SPARED_BYTES };
         matches!(self.purpose, Purpose::Read | Purpose::Written) && self.bytes <= max_bytes
+            || self.purpose == Purpose::Engine
     }
 
     /// The caller answers for what the other file holds.
@@ -125,11 +128,12 @@ impl NeededFile {
     /// Whether the process can go on with what has its path here.
     fn is_met_by(&self, file: &File, boot: Digest) -> io::Result<bool> {
         let metadata = file.metadata()?;
-        let is_long_enough =
-            metadata.len() == self.bytes || (self.purpose == Purpose::Read && metadata.len() > self.bytes);
+        let may_be_longer = matches!(self.purpose, Purpose::Read | Purpose::Engine);
+        let is_long_enough = metadata.len() == self.bytes || (may_be_longer && metadata.len() > self.bytes);
         // The process would have seen a change to its own file, had it lived.
-        let is_own =
-            self.purpose != Purpose::Code && self.inode == Some(metadata.ino()) && metadata.created().ok() == self.born;
+        let is_own = !matches!(self.purpose, Purpose::Code | Purpose::Engine)
+            && self.inode == Some(metadata.ino())
+            && metadata.created().ok() == self.born;
         let is_same =
             || Ok(self.stamp == Some(Stamp::of(&metadata, boot)) || digest_of(file, self.bytes)? == self.digest);
         match metadata.is_file() {
@@ -141,6 +145,14 @@ impl NeededFile {
 
     fn open_if_met(&self, path: &Path, boot: Digest) -> io::Result<Option<File>> {
         open(path).and_then(|file| Ok(self.is_met_by(&file, boot)?.then_some(file)))
+    }
+
+    pub(super) fn is_library(&self) -> bool {
+        self.purpose == Purpose::Code
+    }
+
+    pub(super) fn has_copy_at(&self, path: &Path) -> bool {
+        matches!(boot().and_then(|boot| self.open_if_met(path, boot)), Ok(Some(_)))
     }
 
     /// Whether it is needed in place, and is larger than the files that are carried or that always have spares.
@@ -285,12 +297,22 @@ impl<'a> FileCatalog<'a> {
     }
 
     pub fn add_mapped(&mut self, path: &Path) -> io::Result<FileId> {
-        let is_mapped =
-            |(it, _): &(NeededFile, _)| it.path == path && matches!(it.purpose, Purpose::Code | Purpose::Read);
+        let is_mapped = |(it, _): &(NeededFile, _)| {
+            it.path == path && matches!(it.purpose, Purpose::Code | Purpose::Read | Purpose::Engine)
+        };
         if let Some(place) = self.files.iter().position(is_mapped) {
             return Ok(FileId(place));
         }
         open(path).and_then(|file| self.add(path, file, None)).map_err(|error| named(path, error))
+    }
+
+    /// Ahead of its mappings, none of which reaches beyond `mapped_bytes`.
+    pub fn add_engine(&mut self, path: &Path, mapped_bytes: u64) -> io::Result<FileId> {
+        let add = |file: File| {
+            let bytes = mapped_bytes.min(file.metadata()?.len());
+            self.add(path, file, Some((Purpose::Engine, bytes)))
+        };
+        open(path).and_then(add).map_err(|error| named(path, error))
     }
 
     pub fn add_updated(&mut self, path: &Path) -> FileId {
@@ -303,16 +325,18 @@ impl<'a> FileCatalog<'a> {
     /// By this process's copy of the descriptor. `written` is how long the file was at the pause, if it is only written.
     pub fn add_open(&mut self, path: &Path, descriptor: RawFd, written: Option<u64>) -> io::Result<FileId> {
         let file = open(format!("/proc/thread-self/fd/{descriptor}").as_ref());
-        file.and_then(|file| self.add(path, file, written)).map_err(|error| named(path, error))
+        file.and_then(|file| self.add(path, file, written.map(|bytes| (Purpose::Written, bytes))))
+            .map_err(|error| named(path, error))
     }
 
-    fn add(&mut self, path: &Path, file: File, written: Option<u64>) -> io::Result<FileId> {
+    /// `part` is the purpose and the length, if the file does not tell them.
+    fn add(&mut self, path: &Path, file: File, part: Option<(Purpose, u64)>) -> io::Result<FileId> {
         let metadata = file.metadata()?;
-        let (stamp, bytes) = (Stamp::of(&metadata, self.boot), written.unwrap_or(metadata.len()));
+        let (stamp, bytes) = (Stamp::of(&metadata, self.boot), part.map_or(metadata.len(), |(_, bytes)| bytes));
         let is_linked = path.metadata().is_ok_and(|named| (named.dev(), named.ino()) == (stamp.device, stamp.inode));
         let mut magic = [0; 4];
-        let purpose = match written {
-            Some(_) => Purpose::Written,
+        let purpose = match part {
+            Some((purpose, _)) => purpose,
             None if is_linked && file.read_exact_at(&mut magic, 0).is_ok() && magic == object::elf::ELFMAG => {
                 Purpose::Code
             }
@@ -330,7 +354,7 @@ impl<'a> FileCatalog<'a> {
         };
         let is_settled = stamp.changed + CLOCK_GRAIN < SystemTime::now();
         let changed = Stamp::of(&file.metadata()?, self.boot).changed;
-        if written.is_none() && (self.paused_at..=SystemTime::now()).contains(&changed) {
+        if purpose != Purpose::Written && (self.paused_at..=SystemTime::now()).contains(&changed) {
             return Err(io::Error::other("it changed while the image was being written"));
         }
         let needed = NeededFile {

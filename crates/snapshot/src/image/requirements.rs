@@ -1,6 +1,6 @@
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,16 @@ impl Requirements {
             self.files.iter_mut().filter(|it| it.path == *path && !it.is_carried()).for_each(|it| it.substitute(other));
         }
         self
+    }
+
+    /// The programs and libraries that it does not carry.
+    pub fn libraries(&self) -> impl Iterator<Item = &Path> {
+        self.files.iter().filter(|file| file.is_library()).map(|file| &*file.path)
+    }
+
+    /// Whether `copy` holds what the image knows as `library`.
+    pub fn is_copy(&self, library: &Path, copy: &Path) -> bool {
+        self.files.iter().any(|file| file.path == library && file.has_copy_at(copy))
     }
 
     /// Names each thing that this machine lacks. It may read files, and so take a while.

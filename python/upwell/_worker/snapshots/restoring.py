@@ -16,6 +16,7 @@ from upwell._descriptors import out_of_the_way
 from upwell._native import Performer, Recorder, adopt
 from upwell._process import Package, process
 from upwell._worker.inputs import disks
+from upwell._worker.snapshots import first_release
 from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header
 from upwell._worker.templates import NODES_VARIABLES
 
@@ -60,21 +61,22 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
     lost = [path for path, disk in header.made.items() if order.has_fallback and disks.is_lost(path, disk)]
     lost += [path for path in header.needed if order.has_fallback and not disks.exists(path)]
     while True:
-        substitutes = header.wanted.moved()
+        engine = first_release.engine_for(header.requirements)
+        substitutes = header.wanted.moved() + engine.substitutes
         lacks = lost or _native.image_lacks(header.requirements, substitutes)
         if lacks and not order.has_fallback and (missing := header.wanted.missing()):
             substitutes += missing
             lacks = _native.image_lacks(header.requirements, substitutes)
         # It would import whatever that user had put there.
         lacks = lacks or [f"{shelf}, which another user has taken" for shelf in sorted(taken) if os.path.lexists(shelf)]
-        if not lacks:
+        if not (lacks := engine.lacks or lacks):
             images = changes if tag == CHAIN_TAG else [*changes, *_base_of(session, header)]
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
             handover, descriptors = capturer.hand_over()
             put_back = [each for path in header.outputs for each in disks.absent(path)]
             note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past], put_back)
             try:
-                _native.restore_image(images, _encode(note, tag), descriptors, substitutes)
+                _native.restore_image(images, _encode(note, tag, engine), descriptors, substitutes)
             except _native.ImageRefused as refusal:
                 lacks = [str(refusal)]
             capturer.carry_on()
@@ -96,9 +98,9 @@ def _base_of(session: Session, header: Header) -> list[Any]:
     return list(base[2])
 
 
-def _encode(note: _Note, tag: int) -> bytes:
+def _encode(note: _Note, tag: int, engine: first_release.Engine) -> bytes:
     """A cut takes over its session before any Python can run, so its handover comes first."""
-    pickled = pickle.dumps(note)
+    pickled = pickle.dumps(engine.around(note))
     return note.session + pickled + len(pickled).to_bytes(_LENGTH_BYTES, "little") if tag == CHAIN_TAG else pickled
 
 
