@@ -15,7 +15,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: build check test test-tools lint test-rust test-together test-alone test-deployment test-wheel chaos ordinary
-.PHONY: demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools
+.PHONY: first-release demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
@@ -52,7 +52,11 @@ test-rust: .venv/build-tools rust-tools
 # Ray stays out of .venv, so that only the tests of its libraries can find it.
 OLDEST_RAY := 2.53.0
 NEWEST_RAY := 2.61.0
-test-tools: build .venv/dev-tools system-tools build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
+test-tools: build .venv/dev-tools system-tools first-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
+
+# Its wheel, built once from this repository's history, for the tests of upgrades.
+first-release: .venv/build-tools
+	tests/released/build-wheel $(PYO3_PYTHON)
 
 # One queue for all that may share the machine: tests/conftest.py orders it.
 TEST_PROCESSES ?= $(shell echo $$(( ($(CORES) * 7 + 7) / 8 )))

@@ -1,0 +1,205 @@
+"""What a release has stored opens after `upwell down`, `pip install` and `upwell up`, and its work ends rightly."""
+
+import importlib
+import json
+import operator
+import os
+import re
+import shutil
+import subprocess
+import sys
+import sysconfig
+import textwrap
+import venv
+from pathlib import Path
+
+import pytest
+
+import upwell
+from support import PATIENCE_S, LocalCluster, until
+
+PROGRAMS = Path(__file__).with_name("released")
+PACKAGE = Path(upwell.__file__).parent
+
+# The first to run may have to build the release.
+pytestmark = pytest.mark.timeout(1800)
+
+
+class Installation(LocalCluster):
+    """A cluster with an environment of its own, in which Upwell can be replaced."""
+
+    def __init__(self, folder):
+        super().__init__(str(folder / "cluster"))
+        self.folder, self.prefix = folder, folder / "environment"
+        self.python = self.prefix / "bin/python"
+        venv.create(self.prefix, symlinks=True)
+        self.site = Path(sysconfig.get_path("purelib", vars={"base": self.prefix}))
+        (self.site / "libraries.pth").write_text(sysconfig.get_path("purelib"))
+        self.package = self.site / "upwell"
+
+    def command_line(self, verb, *flags):
+        return [self.python, "-m", "upwell", verb, "--dir", self.directory, *map(str, flags)]
+
+    def install_first_release(self, target):
+        wheel = subprocess.check_output([PROGRAMS / "build-wheel", sys.executable], text=True).strip()
+        pip = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--no-index", "--no-compile"]
+        subprocess.run([*pip, "--target", target, wheel], check=True)
+
+    def install_this_release(self):
+        """As pip does it. Nothing of the old one is left, not even a spare of its library."""
+        sizes = [library.stat().st_size for library in self.package.glob("*.so")]
+        for spare in Path(f"/var/tmp/upwell-libraries-{os.geteuid()}").glob("*"):
+            if spare.stat().st_size in sizes:
+                spare.unlink(missing_ok=True)
+        shutil.rmtree(self.package, ignore_errors=True)
+        shutil.copytree(PACKAGE, self.package, ignore=shutil.ignore_patterns("__pycache__"))
+
+    def run(self, *arguments):
+        done = subprocess.run([self.python, *arguments], capture_output=True, text=True, timeout=2 * PATIENCE_S)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def ask_imaged(self, method):
+        program = f"""
+            import json, upwell
+            upwell.init({self.address!r}, namespace="kept")
+            print(json.dumps(upwell.get(upwell.get_actor("imaged").{method}.remote()), default=bytes.hex))
+        """
+        return json.loads(self.run("-c", textwrap.dedent(program)))
+
+    def actors(self):
+        return {row["name"]: row for row in json.loads(self.command("list", "actors", "--json"))}
+
+    def begin_work(self):
+        self.up(3, 2)
+        self.digest = json.loads(self.run(PROGRAMS / "before.py", self.address, self.folder))
+        self.job = self.command("submit", PROGRAMS / "script.py", self.folder).split()[0]
+        until((self.folder / "script.began").exists)
+        origins = {name: row["restores_from"] for name, row in self.actors().items()}
+        assert (origins["constructed"], origins["pickled"]) == ("constructor", "pickle")
+        assert origins["imaged"] in ("snapshot", "savepoint")
+        self.down()
+
+    def start_upgraded(self):
+        with open(self.package / "util/executor.py", "a") as late:
+            late.write("RELEASE = 'new'\n")
+        (self.folder / "upgraded").touch()
+        self.up(3, 2)
+
+    def finish_work(self):
+        self.run(PROGRAMS / "after.py", self.address)
+        assert "ended True 2" in self.command("wait", self.job)
+
+    def check_imaged(self):
+        assert self.ask_imaged("read") == self.digest
+        assert self.ask_imaged("import_late") == [3, "old"]
+
+    def restart(self):
+        self.down()
+        self.up(3, 2)
+
+
+@pytest.fixture
+def installed(tmp_path):
+    installation = Installation(tmp_path)
+    yield installation
+    installation.down()
+    shutil.rmtree(installation.prefix)
+
+
+def test_the_first_releases_folder_opens_and_its_work_ends_rightly(installed):
+    installed.install_first_release(installed.site)
+    installed.begin_work()
+    installed.install_this_release()
+    installed.install_first_release(installed.prefix / "upwell-35")
+    installed.start_upgraded()
+    installed.finish_work()
+    assert installed.ask_imaged("read") == installed.digest
+
+    # The old engine takes another image, which needs no old release.
+    installed.ask_imaged("draw")
+    installed.digest = installed.ask_imaged("read")
+    shutil.rmtree(installed.prefix / "upwell-35")
+    installed.restart()
+    installed.check_imaged()
+
+
+def test_its_backup_opens_and_a_node_without_that_release_says_what_to_do_and_loses_nothing(installed):
+    installed.install_first_release(installed.site)
+    installed.begin_work()
+    backup = installed.folder / "backup"
+    subprocess.run(["cp", "-a", installed.directory, backup], check=True)
+    shutil.rmtree(installed.directory)
+    installed.directory = str(backup)
+    installed.install_this_release()
+    installed.start_upgraded()
+    installed.finish_work()
+
+    def advice():
+        return re.search(r"--target (\S+) WHEEL", "".join(log.read_text() for log in backup.rglob("*.log")))
+
+    until(lambda: "cannot be restored from its snapshot" in installed.actors()["imaged"]["why"])
+    installed.install_first_release(until(advice)[1])
+    installed.restart()
+    installed.check_imaged()
+
+
+MOVES = {
+    "upwell._process": "upwell._core.context",
+    "upwell._interface": "upwell._core.methods",
+    "upwell._script_output": "upwell._core.ending",
+    "upwell._canonical.forms": "upwell._core.forms",
+    "upwell._worker.snapshots.writing": "upwell._worker.images",
+}
+
+
+def rearrange(package):
+    """Moves some modules, moves every line, and gives the library another build ID."""
+    (package / "_core").mkdir()
+    (package / "_core/__init__.py").touch()
+    for old, new in MOVES.items():
+        (package.parent / f"{old.replace('.', '/')}.py").rename(package.parent / f"{new.replace('.', '/')}.py")
+    for file in package.rglob("*.py"):
+        source = file.read_text()
+        for old, new in MOVES.items():
+            (parent, name), (new_parent, new_name) = old.rsplit(".", 1), new.rsplit(".", 1)
+            moved = rf"from {new_parent} import {new_name} as {name}; from {parent} import \1\2"
+            source = re.sub(rf"from {parent} import ([\w, ]*)\b{name}\b,?(.*)", moved, source)
+            source = re.sub(rf"{re.escape(old)}\b", new, re.sub(r"; from \S+ import *$", "", source, flags=re.M))
+        file.write_text(f"# A comment.\n{source}")
+    [library] = package.glob("*.so")
+    with open(library, "r+b") as file:
+        file.seek(re.search(rb"\x03\0\0\0GNU\0", file.read(4096)).end())
+        file.write(os.urandom(8))
+
+
+@pytest.mark.parametrize("release", ["first", "this"])
+def test_nothing_that_is_stored_depends_on_our_lines_our_modules_or_our_library(installed, release):
+    if release == "first":
+        installed.install_first_release(installed.site)
+        installed.install_first_release(installed.prefix / "upwell-35")
+    else:
+        installed.install_this_release()
+    installed.begin_work()
+    installed.install_this_release()
+    rearrange(installed.package)
+    installed.start_upgraded()
+    installed.finish_work()
+    installed.check_imaged()
+
+
+def test_every_name_that_has_been_stored_loads_and_is_written_as_it_was():
+    for line in (PROGRAMS / "stored_names.txt").read_text().splitlines()[1:]:
+        module, name = line.split()
+        assert operator.attrgetter(name)(importlib.import_module(module)).__module__ == module, line
+
+
+def test_every_function_that_is_pinned_in_call_sites_is_where_its_pin_says():
+    table = (Path(__file__).parents[1] / "crates/python/src/host/call_sites.rs").read_text()
+    modules = re.findall(r'"([\w.]+)",\s*&\[(.*?)\]', table, re.DOTALL)
+    assert modules
+    for module, pins in modules:
+        path = PACKAGE / "_as_ray/path" if module.startswith("ray.") else PACKAGE.parent
+        path = path.joinpath(*module.split("."))
+        source = (path / "__init__.py" if path.is_dir() else path.with_suffix(".py")).read_text()
+        assert [it for it in re.findall(r'\("(\w+)"', pins) if f"def {it}(" not in source] == [], module
