@@ -386,6 +386,86 @@ class Tape:
     def discard_past(self) -> None: ...
 
 @final
+class FileEntry:
+    """What a checkpoint knows of one of its job's own files, folders or symbolic links."""
+
+    @property
+    def mode(self) -> int: ...
+    @property
+    def size_bytes(self) -> int: ...
+    @property
+    def modified_ns(self) -> int: ...
+    @property
+    def inode(self) -> int: ...
+    @property
+    def born_ns(self) -> int:
+        """0 if its file system does not say."""
+
+    @property
+    def is_mapped(self) -> bool:
+        """The job had it mapped for writing."""
+
+    @property
+    def target(self) -> str | None:
+        """Of a symbolic link."""
+
+@final
+class OwnFiles:
+    """The ledger of what this worker's job has made. Native code's files enter it by themselves. Paths are absolute."""
+
+    @staticmethod
+    def add(path: str, *, is_tree: bool = False) -> None:
+        """If it `is_tree`, all that is ever in it is the job's too."""
+
+    @staticmethod
+    def remove(path: str) -> None: ...
+    @staticmethod
+    def has(path: str) -> bool: ...
+    @staticmethod
+    def follow_move(source: str, target: str) -> None: ...
+    @staticmethod
+    def paths() -> list[tuple[str, bool]]:
+        """Each by the folder that it really lies in, with whether it is a tree."""
+
+    @staticmethod
+    def is_empty() -> bool: ...
+    @staticmethod
+    def end_task() -> None: ...
+    @staticmethod
+    def take_written() -> list[str]:
+        """What native code has opened for writing since last time, whoever made it."""
+
+    @staticmethod
+    def sync(paths: list[str]) -> None:
+        """With their folders. Like `next_link`, it leaves this process's locks on them."""
+
+    @staticmethod
+    def look(mounts: dict[str, bool], temporary: list[str]) -> None:
+        """For changes to those that could be lost: on a mount that is given as private, or in a temporary folder."""
+
+    @staticmethod
+    def next_link(max_bytes: int) -> bytes:
+        """Of the chain of changes. It is empty once all that the last look found has been given."""
+
+    @staticmethod
+    def begin_chain() -> None: ...
+    @staticmethod
+    def whole_bytes() -> int:
+        """About what a new chain would take."""
+
+    @staticmethod
+    def carried() -> list[str]:
+        """The paths that the chain holds."""
+
+    @staticmethod
+    def entries(link: bytes) -> list[tuple[str, FileEntry | None]]:
+        """Each path that it mentions, with what it leaves there."""
+
+    @staticmethod
+    def apply(link: bytes, drafts: dict[str, str]) -> None:
+        """Makes its changes to each of these paths in the file that is given for that."""
+
+@final
 class Noise:
     """What no replay would repeat: native code's entropy or update of a file, or an address that is given away."""
 

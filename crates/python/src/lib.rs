@@ -5,6 +5,7 @@ mod caller;
 mod capturer;
 mod claims;
 mod cuts;
+mod files;
 mod gate;
 mod host;
 mod images;
@@ -47,6 +48,7 @@ mod _native {
         capturer::{Capturer, Holdings},
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         cuts::{Cutter, Delta, read_chain},
+        files::{FileEntry, OwnFiles},
         gate::Gate,
         host::{SessionLost, ShardQuarantinedError, memory_file},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},

@@ -29,7 +29,7 @@ from upwell._recording import told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, noise, randomness
 from upwell._worker.actors import HostedActor
-from upwell._worker.inputs import made, maps, outside, queues
+from upwell._worker.inputs import made, maps, outside, owned, queues
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -82,6 +82,7 @@ class Worker:
                 thread.run = thread.attachment = thread.classes_named = None
                 randomness.end_task()
                 queues.end_task()
+                owned.end_task()
                 self._performer.withdraw()
 
     def _obey(self, may_be_dormant: bool) -> NoReturn:
@@ -275,6 +276,7 @@ class Worker:
             randomness.end_task()
             _take_noise()
             queues.end_task()
+            owned.end_task()
             if self.snapshots.is_in_use:
                 self.snapshots.end_task(run)
             told.clear()

@@ -1,5 +1,4 @@
-# Bug K140: open.
-# Symptom: "No such file or directory: '/psm_"
+# Bug K140: fixed.
 """An actor has made a large segment of shared memory, which is gone when it is restored. It should go on with that."""
 
 from multiprocessing.shared_memory import SharedMemory

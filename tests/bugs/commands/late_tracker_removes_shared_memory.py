@@ -1,5 +1,4 @@
-# Bug K372: open.
-# Symptom: "got True, expected"
+# Bug K372: fixed.
 """An actor's worker is killed, and its resource tracker is slow. That removes the actor's segment of shared memory
 after the restore has taken it over. The segment should stay."""
 

@@ -1,8 +1,7 @@
-# Bug K149: open.
-# Symptom: "got ['RayTaskError(FileNotFoundError)', 1], expected"
-"""An actor has made files in its machine's own temporary folder. Its snapshots are refused for that, so it turns to
-pickles, which lack those files too. After its machine's death one read raises, and another silently counts from the
-start. It should have both files. In the control the death comes before any pickle."""
+# Bug K149: fixed.
+"""An actor has made files in its machine's own temporary folder. Its snapshots were refused for that, so it turned to
+pickles, which lacked those files too. After its machine's death one read raised, and another silently counted from the
+start. It should have both files. In the control the death comes before any checkpoint."""
 
 from _tools import *
 
@@ -52,8 +51,9 @@ def main():
     def row():
         return json.loads(command("list", "actors", "--json", "--address", ADDRESS)[1])[0]
 
-    while not CONTROL and row()["restores_from"] != "pickle" and time.monotonic() < began + 100:
+    while not CONTROL and row()["restores_from"] == "constructor" and time.monotonic() < began + 100:
         get(loader.work.remote())
+    assert CONTROL or row()["restores_from"] != "constructor"
     print(f"after {time.monotonic() - began:.0f} s it is to be restored from its {row()['restores_from']}")
     root = psutil.Process(nodes[int(row()["node"])].pid)
     harness._kill_all([root, *root.children(recursive=True)])

@@ -1,5 +1,4 @@
-# Bug U2: open.
-# Symptom: "got RayTaskError(FileNotFoundError)"
+# Bug U2: fixed.
 """An actor's native code writes a file and closes it, and the actor is then saved. After a power cut the file is empty
 or missing, and no call is left to write it again. It should hold what the acknowledged call wrote."""
 

@@ -1,5 +1,4 @@
-# Bug K370: open.
-# Symptom: "got RayTaskError(FileExistsError), expected"
+# Bug K370: fixed.
 """An actor replaces its named segment by a larger one, and its worker dies in that call. The restore takes that for
 somebody else's, so the call's second run cannot create it. It should succeed."""
 

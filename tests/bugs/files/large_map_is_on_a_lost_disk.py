@@ -1,5 +1,4 @@
-# Bug F124: open.
-# Symptom: "ActorDiedError: FileNotFoundError"
+# Bug F124: fixed.
 """An actor counts in a large memory map on a disk of its machine's own. It loses its worker, and the disk is another
 one by then, as on the next machine. It dies for good. Right: it counts on."""
 

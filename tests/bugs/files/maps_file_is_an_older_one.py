@@ -1,5 +1,4 @@
-# Bug F124: open.
-# Symptom: "answers: got [1, 2], expected"
+# Bug F124: fixed.
 """An actor has a table in a writable map on its machine's own disk. It is restored where another disk has an older file
 at that path, and goes on with that. Right: it has its own table."""
 

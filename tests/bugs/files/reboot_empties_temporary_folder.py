@@ -1,5 +1,4 @@
-# Bug F125: open.
-# Symptom: "sizes: got [1, 5], expected"
+# Bug F125: fixed.
 """An actor appends to a file in the temporary folder, which a reboot empties. Its replay leaves out those writes, since
 the disk is the same. Right: the file has each once, whether the folder was emptied or not."""
 

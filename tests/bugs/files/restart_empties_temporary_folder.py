@@ -1,5 +1,4 @@
-# Bug F125: open.
-# Symptom: "size: got 1, expected"
+# Bug F125: fixed.
 """An actor appends to a file in the temporary folder, which is emptied with no reboot, as a container's restart may do.
 Its replay leaves out those writes. Right: the file has each once."""
 

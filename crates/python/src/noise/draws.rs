@@ -14,6 +14,7 @@ use pyo3::ffi;
 use upwell_client::footprint;
 
 use super::{acts, former_pids, guard, pipes, reads, writes};
+use crate::files::notes;
 
 const MAX_CALLERS: usize = 256;
 
@@ -47,6 +48,7 @@ pub enum Function {
     GetPid,
     Open,
     OpenAt,
+    Create,
     OpenStream,
     Close,
     CloseStream,
@@ -104,11 +106,13 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
     let opened = match function {
         Function::Open => Some((arguments[0], arguments[1] as c_int)),
         Function::OpenAt => Some((arguments[1], arguments[2] as c_int)),
+        Function::Create => Some((arguments[0], libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC)),
         Function::OpenStream => Some((arguments[0], flags_of_mode(arguments[1]))),
         _ => None,
     };
     if let Some((path, flags)) = opened.filter(|_| !is_ignored()) {
-        text_at(path).inspect(|path| reads::note(path, flags));
+        let folder = if matches!(function, Function::OpenAt) { arguments[0] as c_int } else { libc::AT_FDCWD };
+        text_at(path).inspect(|path| reads::note(path, flags)).inspect(|path| notes::note_open((folder, path), flags));
     }
     // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
     let counts = || !is_ignored() && is_pythons_thread();
@@ -118,7 +122,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         Function::GetEntropy => draw(0),
         Function::Syscall if arguments[0] == libc::SYS_getrandom as usize => draw(arguments[3]),
         Function::GetPid => ASKED_PID,
-        Function::Open | Function::OpenAt | Function::OpenStream if counts() => {
+        Function::Open | Function::OpenAt | Function::Create | Function::OpenStream if counts() => {
             opened.map_or(0, |(path, flags)| handle_open(path, flags))
         }
         Function::Close | Function::CloseStream if (writes::has_updated() || writes::holds_lock()) && counts() => {
@@ -176,8 +180,9 @@ fn handle_open(path: usize, flags: c_int) -> u8 {
 
 fn flags_of_mode(mode: usize) -> c_int {
     match text_at(mode).map_or(&[][..], CStr::to_bytes) {
-        [b'w', ..] => libc::O_WRONLY | libc::O_TRUNC,
-        mode if mode.starts_with(b"a") || mode.contains(&b'+') => libc::O_WRONLY,
+        [b'w', ..] => libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC,
+        [b'a', ..] => libc::O_WRONLY | libc::O_CREAT,
+        mode if mode.contains(&b'+') => libc::O_WRONLY,
         _ => libc::O_RDONLY,
     }
 }

@@ -46,7 +46,7 @@ macro_rules! stub {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 45] = [
+static STUBS: [Stub; 46] = [
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
@@ -55,6 +55,7 @@ static STUBS: [Stub; 45] = [
     stub!(C, c"fopen", OpenStream),
     stub!(C, c"__open_2", Open),
     stub!(C, c"openat", OpenAt),
+    stub!(C, c"creat", Create),
     stub!(C, c"close", Close),
     stub!(C, c"fclose", CloseStream),
     stub!(C, c"close_range", CloseRange),

@@ -50,10 +50,10 @@ impl Requirements {
         postcard::from_bytes(bytes).map_err(|_| Refused::Damaged("its requirements cannot be read".into()))
     }
 
-    /// Each is the path of a file that the image does not carry, and that of another to be used in its place unchecked.
+    /// Each is the path of a file of the image, and that of another to be used in its place unchecked.
     pub fn with_substitutes(mut self, substitutes: &[(PathBuf, PathBuf)]) -> Self {
         for (path, other) in substitutes {
-            self.files.iter_mut().filter(|it| it.path == *path && !it.is_carried()).for_each(|it| it.substitute(other));
+            self.files.iter_mut().filter(|it| it.path == *path).for_each(|it| it.substitute(other));
         }
         self
     }

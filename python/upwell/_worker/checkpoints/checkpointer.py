@@ -23,6 +23,7 @@ from upwell._worker.checkpoints import (
     instances,
     library_settings,
     origins,
+    own_files,
     replies,
     scopes,
     sets,
@@ -163,11 +164,12 @@ class Checkpointer:
         tag, pieces, buffers, refs = self._finish(pickler, (sets.layouts_of(met_sets), pickler.outside))
         self.size_bytes = _size_bytes(*pieces, *buffers)
         self._met = met_sets, pickler.outside
-        preface = pickle.dumps(
-            (tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler), self._dependencies.findings())
-        )
+        groundwork, hashing = tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler)
+        files = own_files.save()  # Not until now, since pickling an open file flushes it.
+        preface = pickle.dumps((groundwork, hashing, self._dependencies.findings(), files))
         archives = [package.archive for package in _environments.uploaded.copy().values()]
-        return tag, pieces, [self._code._id, gpus.save(), preface, *buffers], [self._code, *refs, *archives]
+        refs = [self._code, *refs, *archives, *own_files.refs()]
+        return tag, pieces, [self._code._id, gpus.save(), preface, *buffers], refs
 
     def watch(self, instance: Any) -> replies.Watch | None:
         """Follows each `save` or `load`."""
@@ -280,7 +282,9 @@ class Checkpointer:
     def load(self, checkpoint: Any) -> Any:
         """Puts everything outside the instance back, and returns the state that was given to `save`."""
         _, stream, (_, _, preface, *buffers), _ = checkpoint
-        groundwork, hashing, findings = pickle.loads(preface)
+        groundwork, hashing, findings, *rest = pickle.loads(preface)
+        if files := next(iter(rest), None):  # Format 35 has none.
+            own_files.go_on(own_files.put_back(files))
         self._dependencies.remember(findings)
         ambient.Groundwork(*groundwork).lay([stream, *buffers])
         self._survey(is_early=True)

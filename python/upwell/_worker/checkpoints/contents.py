@@ -9,11 +9,15 @@ import io
 import os
 import pickle
 import time
-from typing import Any, NamedTuple
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
 
-from upwell._native import ObjectRef, Performer
-from upwell._objects import get, put
-from upwell._process import attached
+from upwell._native import ObjectRef, Performer, Session
+from upwell._objects import get, value_of
+from upwell._recording import unrecorded
+from upwell._serialization import dumps
+
+T = TypeVar("T")
 
 _MAX_COPIED_BYTES = 64 << 20
 _INLINE_BYTES = 16 << 10
@@ -27,6 +31,8 @@ NO_STEP = bytes(24)
 
 lock_for_real, unlock_for_real = _thread.LockType.acquire, _thread.LockType.release
 """They take no part in an actor's turns."""
+session: Session = None  # type: ignore[assignment]
+"""The worker's own, which it has before it has a program."""
 
 
 class Contents(NamedTuple):
@@ -51,7 +57,7 @@ def of(descriptor: int) -> Contents:
         return contents
     if size_bytes <= _MAX_COPIED_BYTES:
         data = os.pread(descriptor, size_bytes, 0)
-        contents = contents._replace(copy=data if size_bytes <= _INLINE_BYTES else _store(data))
+        contents = contents._replace(copy=data if size_bytes <= _INLINE_BYTES else store(data))
     with contextlib.suppress(OSError):  # Or a power cut could empty it, and leave it the same file.
         os.fdatasync(descriptor)
     _known[key] = status.st_ctime_ns, time.monotonic(), contents
@@ -60,22 +66,39 @@ def of(descriptor: int) -> Contents:
     return contents
 
 
-def _store(data: bytes) -> ObjectRef[bytes] | None:
-    """Once for all checkpoints, and by a thread whose requests enter no history."""
-    stored: list[Any] = [None]
+def store(data: bytes) -> ObjectRef[bytes] | None:
+    """Once for all checkpoints."""
+    with contextlib.suppress(Exception):  # There may be no room, and a trial's fork has no session.
+        return apart(lambda: session.put(dumps(data)))
+    return None
 
-    def store() -> None:
+
+def fetch(ref: ObjectRef[bytes]) -> bytes:
+    data: bytes = apart(lambda: value_of(session.get([ref], None)[0]))
+    return data
+
+
+def apart(ask: Callable[[], T]) -> T:
+    """Asks by a thread whose requests enter no history."""
+    answers: list[T] = []
+    errors: list[BaseException] = []
+
+    def run() -> None:
         try:
-            with contextlib.suppress(Exception):  # There may be no room, and a trial's fork has no session.
-                Performer(attached().session).act_for(NO_STEP)
-                stored[0] = put(data)
+            with unrecorded():
+                Performer(session).act_for(NO_STEP)
+                answers.append(ask())
+        except BaseException as error:
+            errors.append(error)
         finally:
             unlock_for_real(done)
 
     lock_for_real(done := _thread.allocate_lock())
-    _thread.start_new_thread(store, ())
+    _thread.start_new_thread(run, ())
     lock_for_real(done)
-    return stored[0]  # type: ignore[no-any-return]
+    if errors:
+        raise errors[0]
+    return answers[0]
 
 
 def _digest(descriptor: int, size_bytes: int) -> bytes:

@@ -10,6 +10,8 @@ import pickle
 import sys
 from typing import Any, NamedTuple
 
+from upwell._worker.inputs import owned
+
 _PRAGMAS = """
     page_size analysis_limit automatic_index busy_timeout cache_size cell_size_check checkpoint_fullfsync
     foreign_keys fullfsync ignore_check_constraints journal_mode journal_size_limit legacy_alter_table locking_mode
@@ -73,6 +75,7 @@ def reduce_connection(connection: Any) -> tuple[Any, ...]:
 
 def _connect(database: Any, options: dict[str, Any], contents: _Contents) -> Any:
     sqlite3 = importlib.import_module("sqlite3")
+    contents = contents._replace(path=contents.path and owned.find(contents.path))
     if contents.path and not os.path.isfile(contents.path):  # SQLite would begin an empty one.
         raise pickle.UnpicklingError(f"the database {contents.path} is not on this machine: use a shared folder")
     connection = sqlite3.connect(database if options.get("uri") else contents.path or database, **options)

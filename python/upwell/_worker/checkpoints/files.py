@@ -23,7 +23,7 @@ from upwell._native import address_of, digest
 from upwell._process import process
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints import contents, segments
-from upwell._worker.inputs import disks, handles, maps
+from upwell._worker.inputs import disks, handles, maps, owned
 
 BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
 _MAX_COMPARED_BYTES = 32 << 20
@@ -80,6 +80,7 @@ def _reopen_recorded(
     read: contents.Contents | None,
 ) -> Any:
     """One that has gone may have been closed and removed by a call that is about to be replayed."""
+    path = owned.find(path)
     is_elsewhere = flags & os.O_ACCMODE == os.O_WRONLY and not os.path.isdir(os.path.dirname(path))
     if is_real := saved is None or read is not None or is_elsewhere or os.path.exists(path):
         file = _reopen(path, name, mode, flags, position, size_bytes, read)
@@ -96,7 +97,8 @@ def _reopen(
     path: str, name: Any, mode: str, flags: int, position: int, size_bytes: int, read: contents.Contents | None
 ) -> io.FileIO:
     is_only_written = flags & os.O_ACCMODE == os.O_WRONLY
-    put_back = disks.absent(os.path.realpath(path)) if is_only_written else []
+    is_shared_log = owned.is_log(flags) and not owned.has(path)
+    put_back = disks.absent(os.path.realpath(path)) if is_only_written and not is_shared_log else []
     if is_only_written:  # As a log is. Its reader may not mind which machine has which part.
         os.makedirs(os.path.dirname(path), exist_ok=True)
     flags |= os.O_CREAT if is_only_written else 0
@@ -250,18 +252,13 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     mapping = mapping_of(memory)
     if mapping.path is None or (mapping.is_writable and not mapping.is_shared):
         return _copied_map, (pickle.PickleBuffer(memory), memory.tell())
-    if mapping.is_writable and not mapping.offset and segments.is_saved(mapping.path):
-        if len(memory) <= maps.MAX_BYTES and process.actor and not process.actor.background:
-            maps.paths.add(mapping.path)  # So the next call's re-run has a view of it.
-        disk, data = disks.disk_of(mapping.path), pickle.PickleBuffer(memory)
-        return _own_segment, (mapping, memory.tell(), disk, data, _fingerprint(memory), segments.tracker())
+    if mapping.is_writable and segments.is_segment(mapping.path) and process.actor and not process.actor.background:
+        maps.paths.add(mapping.path)  # So the next call's re-run has a view of it.
     if not mapping.is_writable:
         with io.FileIO(mapping.path) as file:
             return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))
     memory.flush()
-    is_whole = not mapping.offset and len(memory) == (status := os.stat(mapping.path)).st_size
-    if is_whole and len(memory) <= maps.MAX_SEARCHED_BYTES and (disk := disks.disk_of(mapping.path)):
-        return _local_map, (mapping, memory.tell(), disk, status.st_uid, memory[:], _fingerprint(memory))
+    owned.note_map(mapping.path)
     return _map, (mapping, len(memory), memory.tell(), _fingerprint(memory))
 
 
@@ -273,10 +270,10 @@ def _own_segment(
     fingerprint: bytes | None,
     tracker: tuple[int, bytes] | None,
 ) -> mmap.mmap:
-    """One that has outlived its maker may have what others have written since, and so is like any writable map."""
+    """For format 35. One that has outlived its maker may have others' writes, and so is like any writable map."""
     assert mapping.path is not None
     if tracker:
-        segments.await_tracker(*tracker)
+        segments.end_tracker(*tracker)
     with contextlib.suppress(FileNotFoundError):
         if not disks.is_lost(mapping.path, disk) and segments.adopt(mapping.path, len(data)):
             return _map(mapping, len(data), position, fingerprint)
@@ -286,7 +283,7 @@ def _own_segment(
 def _local_map(
     mapping: Mapping, position: int, disk: disks.Disk, owner: int, data: bytes, fingerprint: bytes | None
 ) -> mmap.mmap:
-    """Another machine may lack its file. One that is there is never written over, since it may be anybody's."""
+    """For format 35. Another machine may lack its file. One that is there may be anybody's, so it is left."""
     path = mapping.path
     assert path is not None
     is_lost = disks.is_lost(path, disk)
@@ -312,7 +309,7 @@ replaced: list[str] = []
 
 def _read_map(mapping: Mapping, size_bytes: int, position: int, read: contents.Contents) -> mmap.mmap:
     assert mapping.path is not None
-    with io.FileIO(contents.reopen(mapping.path, read, os.O_RDONLY)) as file:
+    with io.FileIO(contents.reopen(owned.find(mapping.path), read, os.O_RDONLY)) as file:
         memory = mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_READ, offset=mapping.offset)
     memory.seek(position)
     return memory
@@ -330,11 +327,12 @@ overwritten: list[str] = []
 
 def _map(mapping: Mapping, size_bytes: int, position: int, fingerprint: bytes | None) -> mmap.mmap:
     assert mapping.path is not None
-    with io.FileIO(mapping.path, "r+") as file:
+    with io.FileIO(path := owned.find(mapping.path), "r+") as file:
         memory = mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_WRITE, offset=mapping.offset)
-    maps.paths.add(mapping.path)
-    if size_bytes > maps.MAX_BYTES and (fingerprint is None or fingerprint != _fingerprint(memory)):
-        overwritten.append(mapping.path)
+    maps.paths.add(path)
+    has_no_view = size_bytes > maps.MAX_BYTES and path not in maps.put_back
+    if has_no_view and (fingerprint is None or fingerprint != _fingerprint(memory)):
+        overwritten.append(path)
     memory.seek(position)
     return memory
 

@@ -1,27 +1,27 @@
 """The segments of `multiprocessing.shared_memory` that this process has made. They end with it, and no other machine
-has them. So their contents are the actor's state, though their own pickles hold only a name.
+has them. So they are among its own files, though their own pickles hold only a name.
 """
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import importlib
 import io
 import mmap
 import os
+import signal
 import sys
 import time
 from typing import Any
 
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs.maps import MAX_SEARCHED_BYTES
+from upwell._worker.inputs import owned
 
 _FOLDER = os.path.realpath("/dev/shm")
-_MAX_SEGMENTS = 64
-_TRACKER_WAIT_S = 5
+_TRACKER_WAIT_S = 1
 """A tracker lives on with a frozen worker, or with a child that has outlived a dead one."""
-_made: set[str] = set()
 _remade: dict[str, str] = {}
 """Each with its name now. Only these go to the resource tracker. One that has outlived its maker may be meant to."""
 renamed: list[str] = []
@@ -39,9 +39,15 @@ def _note_creations(module: Any) -> None:
 
     @functools.wraps(real)
     def shm_open(path: str, flags: int, mode: int = 0o777) -> Any:
-        descriptor = real(path, flags, mode)
-        if flags & os.O_EXCL:
-            _made.add(_path_of(path))
+        if not flags & os.O_EXCL:
+            return real(_name_of(owned.find(_path_of(path))), flags, mode)
+        with unrecorded():
+            file, job = _path_of(path), owned.job_name()
+            if owned.is_marked(file, job) and not owned.has(file):  # By an attempt that has died.
+                os.remove(file)
+            descriptor = real(path, flags, mode)
+            owned.mark(file, job)
+        owned.note(file)
         return descriptor
 
     module.shm_open = shm_open
@@ -51,17 +57,12 @@ def _path_of(name: str) -> str:
     return os.path.join(_FOLDER, name.lstrip("/"))
 
 
-def is_saved(path: str) -> bool:
-    """Not if they are large or many, since all are copied for every reply."""
-    sizes: list[int] = []
-    for each in list(_made) if path in _made else ():
-        try:
-            sizes.append(os.stat(each).st_size)
-        except OSError:
-            _made.discard(each)
-        if len(sizes) > _MAX_SEGMENTS or sum(sizes) > MAX_SEARCHED_BYTES:
-            return False
-    return path in _made
+def _name_of(path: str) -> str:
+    return f"/{os.path.basename(path)}"
+
+
+def is_segment(path: str) -> bool:
+    return os.path.dirname(path) == _FOLDER
 
 
 def tracker() -> tuple[int, bytes] | None:
@@ -81,18 +82,23 @@ def _beginning_of(pid: int) -> bytes | None:
 
 
 @functools.cache
-def await_tracker(pid: int, began: bytes) -> None:
-    """Until it has ended, a segment that is there may be about to go."""
-    with unrecorded():
+def end_tracker(pid: int, began: bytes) -> None:
+    """That of the job's last worker. Until it has ended, a segment that is there may be about to go."""
+    with unrecorded(), contextlib.suppress(OSError):
         deadline = time.monotonic() + _TRACKER_WAIT_S
-        while not is_trial and _beginning_of(pid) == began and time.monotonic() < deadline:
+        while not is_trial and _beginning_of(pid) == began:
+            if time.monotonic() > deadline:
+                with open(f"/proc/{pid}/cmdline", "rb") as command:
+                    if b"multiprocessing.resource_tracker" not in command.read():
+                        return
+                os.kill(pid, signal.SIGKILL)
             time.sleep(0.005)
 
 
 def adopt(path: str, size_bytes: int) -> bool:
-    """If it is whole."""
+    """If it is whole. This and the next are for checkpoints of format 35, which hold a segment's bytes themselves."""
     if is_whole := not is_trial and os.stat(path).st_size == size_bytes:
-        _made.add(path)
+        owned.note(path)
     return is_whole
 
 
@@ -120,7 +126,6 @@ def _open_own(path: str) -> Any:
             name = f"/psm_{os.urandom(8).hex()}"
             descriptor = shm_open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
             renamed.append(path)
-    _made.add(_path_of(name))
     _remade[path] = name
     return descriptor
 
@@ -129,8 +134,7 @@ def reduce_own(segment: Any) -> tuple[Any, ...] | None:
     path = _path_of(segment._name)
     if not segment._flags & os.O_EXCL:
         return None
-    is_unlinked = segment.size <= MAX_SEARCHED_BYTES and not os.path.exists(path)
-    if not (is_unlinked or is_saved(path)):
+    if os.path.exists(path) and not owned.has(path):
         return None
     return object.__new__, (type(segment),), vars(segment) | {"_buf": None, "_fd": -1}, None, None, _attach
 
@@ -139,7 +143,9 @@ def _attach(segment: Any, attributes: dict[str, Any]) -> None:
     vars(segment).update(attributes)
     if segment._mmap is not None:
         segment._buf = memoryview(segment._mmap)
-    if not is_trial and (name := _remade.get(_path_of(segment._name))):
+    path = _path_of(segment._name)
+    name = _name_of(owned.find(path)) if owned.is_rebuilt(path) else _remade.get(path)
+    if not is_trial and name:
         segment._name = name
         if getattr(segment, "_track", True):
             importlib.import_module("multiprocessing.resource_tracker").register(segment._name, "shared_memory")

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded
-from upwell._worker.inputs import disks, entropy, folders, handles, made, outside, questions
+from upwell._worker.inputs import disks, entropy, folders, handles, made, outside, owned, questions
 from upwell._worker.inputs.outside import Request
 
 _CHANGES = {
@@ -46,6 +46,10 @@ _CALLBACKS = "file_visitor", "metadata_collector"
 """A saver that is given one, or a stream of batches, does more than change files, so it cannot be left out."""
 _WRITERS = *_SAVERS, "copy", "copy2", "copyfile", "copytree", "move", "truncate"
 _OF_THE_SECOND = *_MOVERS, *_SAVERS, "symlink", "link", "copy", "copy2", "copyfile", "copytree"
+_INTO_FOLDERS = "move", "copy", "copy2"
+"""Each returns the path that it has made, which may be within the one that it was given."""
+_REPLACERS = *_MOVERS, *_SAVERS, "copy", "copy2", "copyfile"
+_SYMLINKERS, _LINKERS = ("symlink", "symlink_to"), ("link", "hardlink_to")
 _SECOND_KEYWORDS = "dst", "target", "f", "filename", "where", "dest", "path", "root_path", "base_dir", "output_file"
 _FIRST_KEYWORDS = "path", "name", "src"
 _SKEW_S = 60
@@ -96,9 +100,9 @@ def _entering(real: Any, name: str) -> Any:
         if not (asker := outside.asker()) or not (folder := outside.path_of(path)):
             real(path)
         elif (request := Request(questions.site_for(asker[0], name, folder, (), {}))).is_logged:
-            _enter_again(request.outcome())  # A link may lead elsewhere by now.
+            _enter_again(owned.find(request.outcome()))  # A link may lead elsewhere by now.
         else:
-            request.carry_out(lambda: enter(path, folder))
+            request.carry_out(lambda: enter(owned.follow(path, folder), folder))
         _take_away_those_left()
 
     return chdir
@@ -127,8 +131,7 @@ def _take_away_those_left() -> None:
 def _follow_move(source: str, target: str) -> None:
     """A working directory goes along with its folder."""
     with unrecorded(), contextlib.suppress(OSError):
-        folder, name = os.path.split(os.path.normpath(source))
-        source, here = os.path.join(os.path.realpath(folder), name), os.getcwd()
+        source, here = disks.place_of(source), os.getcwd()
         if (here + os.sep).startswith(source + os.sep):
             _enter_again(os.path.realpath(target) + here[len(source) :])
 
@@ -157,7 +160,8 @@ def _changing(real: Any, name: str) -> Any:
             before_removal(source or path, bool(source))
             if name == "replace":
                 before_removal(path, False)
-        return _Change(name, functools.partial(real, *args, **keywords), path, source).make(site)
+        act = functools.partial(real, *args, **keywords)
+        return _Change(name, act, path, source, (first, second if name in _OF_THE_SECOND else first)).make(site)
 
     return call
 
@@ -167,8 +171,12 @@ def _is_stream(name: str, args: tuple[Any, ...], keywords: dict[str, Any]) -> bo
 
 
 class _Change:
-    def __init__(self, name: str, act: functools.partial[Any], path: str, source: str | None) -> None:
+    def __init__(
+        self, name: str, act: functools.partial[Any], path: str, source: str | None, arguments: tuple[Any, Any]
+    ) -> None:
+        """`arguments` are the first, and the one that stands for `path`."""
         self._name, self._act, self._path = name, act, path
+        self._first, self._subject = arguments
         self._removed = path if name in _REMOVERS else source
         self._is_move = source is not None
         exist_ok = act.keywords.get(
@@ -179,22 +187,61 @@ class _Change:
     def make(self, site: int) -> Any:
         asks = self._is_exclusive or self._name in _REMOVERS  # It fails if it has been made already.
         request = Request(site, None if self._is_move else self._path, asks=asks, changes=True)
+        if owned.displaced:
+            self._follow_displacements(is_logged=request.is_logged)
         done: _Done = request.outcome() if request.is_logged else self._make_now(request)
         if done.token:
             for folder in request.intent.missing_folders:
                 disks.note_creation(folder, site_of(done.token, folder), is_logged=request.is_logged)
+                owned.note_birth(folder, site_of(done.token, folder), is_logged=request.is_logged)
             disks.note_creation(self._path, done.token, is_logged=request.is_logged)
-        target = outside.path_of(done.value) if self._name == "move" else self._path
+            owned.note_birth(self._path, done.token, is_logged=request.is_logged)
+        target = outside.path_of(done.value) if self._name in _INTO_FOLDERS else self._path
+        if not request.is_logged or not owned.is_lost(self._path, done.disk):
+            self._note_products(request.intent, target)
         if request.is_logged:
             if self._removed and self._is_move and target:
                 _follow_move(self._removed, target)
-            self._make_if_lost(done.disk, target)
+            self._make_if_lost(done.disk, request.intent, target)
             if self._removed:
                 disks.take_away(self._removed)
         if self._removed:
             disks.forget(self._removed)
-            handles.note_move(self._removed, target if self._is_move else None)
+            handles.note_move(self._removed, owned.find(target) if target and self._is_move else None)
+            owned.note_move(self._removed, None)
         return done.value
+
+    def _follow_displacements(self, *, is_logged: bool) -> None:
+        if not is_logged and self._name in _REPLACERS:
+            owned.release(self._path)
+        if self._first is not self._subject and (source := outside.path_of(self._first)):
+            self._first = self._replace_argument(self._first, owned.follow(self._first, source))
+        self._redirect(owned.find(self._path))
+        self._removed = self._removed and owned.find(self._removed)
+
+    def _redirect(self, path: str) -> None:
+        if path != self._path:
+            self._subject = self._replace_argument(self._subject, owned.as_kind_of(self._subject, path))
+            self._path = path
+
+    def _replace_argument(self, old: Any, new: Any) -> Any:
+        args = [new if it is old else it for it in self._act.args]
+        keywords = {key: new if it is old else it for key, it in self._act.keywords.items()}
+        self._act = functools.partial(self._act.func, *args, **keywords)
+        return new
+
+    def _note_products(self, intent: _Intent | None, target: str | None) -> None:
+        """It has been made, by this attempt or on this disk."""
+        if not intent or not target:
+            return
+        for folder in intent.missing_folders:
+            owned.note(folder)
+        if self._removed and self._is_move:
+            owned.note_move(self._removed, target)
+        elif self._name in (*_MAKERS, *_WRITERS) and intent.is_possible and self._name not in _LINKERS:
+            owned.note_all(target) if self._name in _WRITERS else owned.note(target)
+        elif self._name in _REPLACERS and not disks.is_folder(target):
+            owned.note(target)
 
     def _make_now(self, request: Request) -> _Done:
         was_begun, was_there = request.was_begun, disks.exists(self._path)
@@ -275,19 +322,39 @@ class _Change:
             if os.path.isdir(source) and os.listdir(target) and os.stat(source).st_dev == os.stat(target).st_dev:
                 shutil.rmtree(source)
 
-    def _make_if_lost(self, disk: disks.Disk, target: str | None) -> None:
+    def _make_if_lost(self, disk: disks.Disk, intent: _Intent | None, target: str | None) -> None:
         with unrecorded(), contextlib.suppress(OSError):
             is_source_scratch = self._removed is not None and disks.is_remade(self._removed)
-            if disks.is_lost(self._path, disk):
+            if owned.is_lost(self._path, disk):
                 # What it took from a disk that is still there is another's by now.
                 source = self._removed or self._path
                 is_local = disks.disk_of(source) == disks.disk_of(self._path)
-                if is_source_scratch or (is_local and (disks.is_lost(source, disk) or disks.is_put_back(source))):
-                    self._act()
+                if is_source_scratch or (is_local and (owned.is_lost(source, disk) or disks.is_put_back(source))):
+                    self._make_again(intent, target or self._path)
                 elif is_local and target and disks.is_remade(self._path):
                     _copy_to_scratch(source, target)
-            elif self._removed and is_source_scratch:
+            elif self._removed and (is_source_scratch or owned.is_rebuilt(self._removed)):
                 shutil.rmtree(self._removed) if os.path.isdir(self._removed) else os.remove(self._removed)
+
+    def _make_again(self, intent: _Intent | None, target: str) -> None:
+        """What is another's here is left as it is."""
+        is_anothers = disks.exists(target) and not owned.has(target)
+        if self._removed and not owned.has(self._removed):
+            if self._is_move and disks.exists(self._removed):
+                _copy_to_scratch(self._removed, owned.make_room(target))
+            return owned.note_left_in_place(self._removed)
+        has_contents = self._name in (*_MOVERS, *_WRITERS, *_SYMLINKERS, *_LINKERS)
+        if is_anothers and not has_contents and not (self._name in _MAKERS and owned.was_left_in_place(target)):
+            return None
+        for folder in disks.missing_folders(target):
+            owned.note(folder)
+        if self._name in (*_MAKERS, *_MOVERS, *_WRITERS):
+            is_merged = self._name in (*_SAVERS, "copytree") and disks.is_folder(target)
+            keeps_contents = (is_merged or self._name == "truncate") and not owned.was_left_in_place(target)
+            if (place := owned.make_room(target, keeps_contents=keeps_contents)) != target:
+                self._redirect(target := place)
+        self._act()
+        self._note_products(intent, target)
 
 
 def _copy_to_scratch(source: str, target: str) -> None:

@@ -25,7 +25,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, disks, entropy, handles, locations, markers, outside, room, sites
+from upwell._worker.inputs import branches, disks, entropy, handles, locations, markers, outside, owned, room, sites
 from upwell._worker.inputs.outside import Request, Summary
 from upwell._worker.overlap.origins import users_request
 from upwell._worker.overlap.spawning import here
@@ -103,10 +103,17 @@ class _Trace(NamedTuple):
     """By stream, the position of the file that it went to, and what was written there if that file has no name."""
     echo: tuple[bytes | Summary, bytes | Summary, int] | None = None
     """What asyncio read of it, and its status."""
+    made: tuple[str, ...] = ()
+    """Of the files that it changed, those that had not been there."""
 
     def is_lost(self) -> bool:
         """One that has changed anything that is still there is not run again, since that could destroy later work."""
-        return bool(self.changed) and all(disks.is_lost(*each) for each in self.changed)
+        return bool(self.changed) and all(_is_lost(*each) for each in self.changed)
+
+
+def _is_lost(path: str, disk: disks.Disk) -> bool:
+    """A file that has gone from a temporary folder is no sign that the command has left nothing elsewhere."""
+    return owned.is_lost(path, disk) if owned.starts_over else disks.is_lost(path, disk)
 
 
 class _Watch:
@@ -136,7 +143,9 @@ class _Watch:
         paths = [os.path.join(folder, word) for word in words] + ([folder] if self._options.get("cwd") else [])
         for stream, descriptor in self._files():
             self._positions[stream] = os.lseek(descriptor, 0, os.SEEK_CUR)
-            paths += [handle.path] if (handle := handles.find(descriptor)) and handle.path else []
+            if (handle := handles.find(descriptor)) and handle.path:
+                paths.append(handle.path)
+                owned.appended.pop(handle.path, None)
         self._before = {path: _state_of(path) for path in paths if not path.startswith("/dev/") or "/shm/" in path}
 
     def end(self) -> _Trace:
@@ -148,9 +157,14 @@ class _Watch:
             start, position = self._positions.get(stream, 0), os.lseek(descriptor, 0, os.SEEK_CUR)
             is_private = stream != "stdin" and os.fstat(descriptor).st_nlink == 0 and position > start
             outputs[stream] = position, os.pread(descriptor, position - start, start) if is_private else b""
-        return _Trace([(path, disks.disk_of(path)) for path in changed], outputs)
+        for path in (made := tuple(path for path in changed if self._before[path] is None)):
+            owned.note_all(path)
+        return _Trace([(path, disks.disk_of(path)) for path in changed], outputs, made=made)
 
     def imitate(self, trace: _Trace) -> None:
+        for path, disk in trace.changed:
+            if path in trace.made and not disks.is_lost(path, disk):
+                owned.note_all(path)
         for stream, descriptor in self._files():
             if stream in trace.outputs:
                 position, written = trace.outputs[stream]
@@ -175,8 +189,11 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         act = functools.partial(real, *map(locations.present_command, args[:1]), *args[1:], **keywords)
         if (request := Request(site)).is_logged:
             if (past := recall(site ^ 1)) and past[0].is_lost():
-                with unrecorded(), contextlib.suppress(Exception):
-                    act()
+                with unrecorded():
+                    watch.begin()
+                    with contextlib.suppress(Exception):
+                        act()
+                    watch.end()
             elif past:
                 watch.imitate(past[0])
             return request.outcome()

@@ -9,9 +9,9 @@ from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import attached, process, thread
-from upwell._recording import site_of
+from upwell._recording import recall, record, site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import disks, outside, sites
+from upwell._worker.inputs import disks, outside, owned, sites
 
 _SITE = site_of("the time in SQLite")
 _EPOCH_IN_JULIAN_MS = 210_866_760_000_000
@@ -75,6 +75,8 @@ def _connect_to_file(real: Any, asker: Any, database: Any, path: str, options: d
     from upwell._worker.inputs import connections, file_connections, statements
 
     def connect(database: Any) -> Any:
+        if database != ":memory:" and (place := owned.find(path)) != path:
+            database = os.fsdecode(database).replace(os.path.basename(path), os.path.basename(place))
         connection = connections.connect(real, database, options, file_connections.Connection)
         connection._session = statements.Session(path, is_gone=database == ":memory:")
         return connection
@@ -83,12 +85,27 @@ def _connect_to_file(real: Any, asker: Any, database: Any, path: str, options: d
         return connect(database)
     was_there, request = disks.exists(path), outside.Request(sites.at(asker[0], "database", path))
     if request.is_logged:
-        is_lost = disks.is_lost(path, request.outcome())
-        return connect(database if was_there or is_lost else ":memory:")
+        if (is_new := recall(site_of("new database", path))) and not disks.is_lost(path, request.outcome()):
+            owned.note_birth(path, site_of(path), is_logged=True)
+            _note_journals(path)
+        if not owned.is_lost(path, request.outcome()):
+            return connect(database if was_there else ":memory:")
+        place = owned.make_room(path, keeps_contents=not is_new)
+        connection = connect(database)
+        _note_journals(place)
+        return connection
     connection = request.carry_out(lambda: connect(database), lambda it: it._session.disk)
     if not was_there:
+        record(site_of("new database", path), None)
+        owned.note_birth(path, site_of(path), is_logged=False)
+        _note_journals(path)
         disks.sync(os.path.dirname(path))
     return connection
+
+
+def _note_journals(path: str) -> None:
+    for suffix in "", "-wal", "-shm", "-journal":
+        owned.note(path + suffix)
 
 
 def _warn_of_clock() -> None:

@@ -9,14 +9,16 @@ from __future__ import annotations
 import contextlib
 import functools
 import os
+import re
 import shutil
 import zlib
 from collections.abc import Iterable
 from os import close, fstat, fsync, listdir, lstat, stat, statvfs
 from os import open as open_for_real
+from pathlib import PurePath
 from stat import S_ISDIR
 
-from upwell._native import Recorder
+from upwell._native import Recorder, birth_ns
 from upwell._process import process
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import native_reads
@@ -26,6 +28,7 @@ Disk = tuple[int, ...]
 
 _UNIQUE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
 _LOCAL = *_UNIQUE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
+_TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 _MAX_CREATIONS = 4096
 _PUT_BACK = "user.upwell.put_back"
 
@@ -63,6 +66,59 @@ def _disk(device: int, number: int) -> Disk:
                 return (number,)
             return number or device, boot, zlib.crc32(os.uname().nodename.encode())
     return (number,)
+
+
+def mounts() -> dict[str, Disk]:
+    """By mount point. One that is not local is not asked about, since its server may not answer."""
+    found: dict[str, Disk] = {}
+    with unrecorded(), native_reads.unseen(), open("/proc/self/mountinfo", "rb") as table:
+        for line in table:
+            point = os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda it: bytes([int(it[1], 8)]), line.split()[4]))
+            found[point] = ()
+            if os.fsdecode(line.partition(b" - ")[2].split()[0]) in _LOCAL:
+                with contextlib.suppress(OSError):
+                    found[point] = _disk(stat(point).st_dev, statvfs(point).f_fsid)
+    return found
+
+
+def disk_among(mounted: dict[str, Disk], path: str) -> Disk:
+    return next((mounted[str(folder)] for folder in PurePath(path).parents if str(folder) in mounted), ())
+
+
+def temporary_folders() -> list[str]:
+    return _real_paths(os.environ.get("TMPDIR") or _TEMPORARY[0], *_TEMPORARY)
+
+
+@functools.lru_cache(8)
+def _real_paths(*paths: str) -> list[str]:
+    with unrecorded():
+        return sorted(set(map(os.path.realpath, paths)))
+
+
+def is_emptied(folder: str, since_ns: int) -> bool:
+    """Whether a temporary folder has nothing left from before then. If it has, a file that has gone was taken."""
+    with unrecorded(), contextlib.suppress(FileNotFoundError), os.scandir(folder) as entries:
+        others = (entry.path for entry in entries if not entry.name.lstrip(".").startswith("upwell"))
+        return not any((birth_of(path) or since_ns) < since_ns for path in others)
+    return True
+
+
+def birth_of(path: str) -> int | None:
+    """In nanoseconds, if it is there and its file system says."""
+    with contextlib.suppress(OSError):
+        descriptor = open_for_real(path, os.O_PATH | os.O_NOFOLLOW)  # To close any other kind would give up locks.
+        try:
+            return birth_ns(descriptor)
+        finally:
+            close(descriptor)
+    return None
+
+
+def place_of(path: str) -> str:
+    """By the folder that it really lies in."""
+    folder, name = os.path.split(os.path.normpath(path))
+    with unrecorded():
+        return os.path.join(os.path.realpath(folder), name)
 
 
 def is_lost(path: str, disk: Disk) -> bool:
@@ -108,7 +164,7 @@ def _begin_to_remake(path: str) -> None:
     flag = os.path.join(os.path.dirname(path), f".upwell-{site_of(job, path):x}")
     with unrecorded(), contextlib.suppress(OSError):
         if exists(flag) and not is_guarded:
-            shutil.rmtree(path) if _is_folder(path) else os.remove(path)
+            shutil.rmtree(path) if is_folder(path) else os.remove(path)
     if not exists(path):
         _remade[path] = flag
         with contextlib.suppress(OSError):
@@ -119,7 +175,7 @@ def _begin_to_remake(path: str) -> None:
 def note_removal(path: str, *, is_move: bool) -> None:
     """Before it is made. Others may write to the name of a file that is moved, unless that is a temporary one."""
     site, is_temporary, _ = _creations.pop(os.path.normpath(path), (0, False, None))
-    if site and (is_temporary or not is_move or _is_folder(path)):
+    if site and (is_temporary or not is_move or is_folder(path)):
         record(site, None)
 
 
@@ -145,7 +201,7 @@ def missing_folders(path: str) -> tuple[str, ...]:
     return () if not folder or exists(folder) else (*missing_folders(folder), folder)
 
 
-def _is_folder(path: str) -> bool:
+def is_folder(path: str) -> bool:
     try:
         return S_ISDIR(lstat(path).st_mode)
     except (OSError, ValueError):
@@ -204,8 +260,7 @@ def note_put_back(paths: list[str]) -> None:
 
 
 def is_put_back(path: str) -> bool:
-    folder, name = os.path.split(os.path.normpath(path))
-    return os.path.join(os.path.realpath(folder), name) in _put_back
+    return bool(_put_back) and place_of(path) in _put_back
 
 
 def take_away(path: str) -> None:
@@ -213,12 +268,11 @@ def take_away(path: str) -> None:
     if not _put_back:
         return
     with unrecorded():
-        folder, name = os.path.split(os.path.normpath(path))
-        within = [each for each in _put_back.copy() if _is_within(each, [os.path.join(os.path.realpath(folder), name)])]
+        within = [each for each in _put_back.copy() if _is_within(each, [place_of(path)])]
         _put_back.difference_update(within)
         for each in sorted(within, reverse=True):
             with contextlib.suppress(OSError):
-                os.rmdir(each) if _is_folder(each) else os.remove(each)
+                os.rmdir(each) if is_folder(each) else os.remove(each)
 
 
 def take_away_empty(folders: set[str]) -> None:

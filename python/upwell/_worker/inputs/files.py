@@ -12,8 +12,9 @@ import gc
 import io
 import itertools
 import os
+import shutil
 import sys
-from os import fstat, getpid
+from os import fstat, getpid, stat
 from os import open as open_for_real
 from types import FrameType
 from typing import Any, NamedTuple
@@ -31,6 +32,7 @@ from upwell._worker.inputs import (
     locations,
     made,
     outside,
+    owned,
     questions,
     raw_files,
     sites,
@@ -63,6 +65,16 @@ class _Opened(NamedTuple):
     inode: int
     disk: disks.Disk
 
+    def is_afresh(self, flags: int) -> bool:
+        """Whether the file had nothing of anybody else's in it."""
+        return bool(flags & (os.O_CREAT | os.O_TRUNC)) and not self.size_bytes
+
+    def is_exported(self, path: str) -> bool:
+        """The same file is on one machine's own disk, and on a shared one to the others."""
+        with contextlib.suppress(OSError):
+            return bool(self.disk) != bool(disks.disk_of(path)) and stat(path).st_ino == self.inode
+        return False
+
 
 def install() -> None:
     builtins.open = sites.replace(io, "open", _open_object)
@@ -75,6 +87,7 @@ def install() -> None:
     sites.replace(os, "fstat", _status)
     for name in "flock", "lockf":
         sites.replace(fcntl, name, _locking(getattr(fcntl, name)))
+    owned.install()
     questions.install()
     changes.install()
     when_imported("tempfile", _record_temporary_files)
@@ -203,6 +216,9 @@ def open_descriptor(
     )
     if request.is_logged:
         return _open_again(request.outcome(), path, flags, mode)
+    if flags & os.O_TRUNC:
+        owned.release(path)
+    file = owned.follow(file, path)
     if flags & os.O_EXCL and changes.was_claimed(request, path):
         flags_now = flags & ~os.O_EXCL
     else:
@@ -224,6 +240,9 @@ def open_descriptor(
         return descriptor
     if flags & os.O_TRUNC:
         disks.note_creation(path, first.token, is_logged=False)
+    if first.is_afresh(flags):
+        owned.note_birth(path, first.token, is_logged=False)
+    owned.note_opening(owned.find(path), flags, is_afresh=first.is_afresh(flags))
     Handle(descriptor, path, flags, first.token).begin(first.size_bytes, is_logged=False)
     return descriptor
 
@@ -242,10 +261,14 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
             return _fresh(folders.placeholder(path))
     if flags & os.O_TRUNC or is_temporary:
         disks.note_creation(path, first.token, is_logged=True, is_temporary=is_temporary)
+    if is_afresh := first.is_afresh(flags):
+        owned.note_birth(path, first.token, is_logged=True)
     descriptor = None
-    if first.token and disks.is_lost(path, first.disk):
-        with contextlib.suppress(OSError):
-            descriptor = open_for_real(path, flags & ~os.O_EXCL | (os.O_NOFOLLOW if flags & os.O_EXCL else 0), mode)
+    if first.token and owned.is_lost(path, first.disk) and not first.is_exported(path):
+        with unrecorded(), contextlib.suppress(OSError):
+            descriptor = _open_lost(first, path, flags, mode, is_temporary=is_temporary)
+        is_afresh &= descriptor is not None
+    owned.note_opening(owned.find(path), flags, is_afresh=is_afresh)
     is_lost = descriptor is not None
     if descriptor is None:
         descriptor = handles.placeholder(first.size_bytes)
@@ -254,6 +277,36 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
     handle = Handle(descriptor, path, flags, first.token, is_real=is_lost)
     handle.is_lost, handle.first_inode = is_lost, first.inode
     handle.begin(first.size_bytes, is_logged=True)
+    return descriptor
+
+
+def _open_lost(first: _Opened, path: str, flags: int, mode: int, *, is_temporary: bool) -> int | None:
+    """The file to which the logged writes are made again, if any is. It is never another's."""
+    place, is_afresh = owned.find(path), first.is_afresh(flags)
+    if not owned.has(place) and not owned.is_childs(place, first.size_bytes or 0):
+        if is_temporary and disks.exists(place):
+            _require_ownership(os.lstat(place), place)
+            owned.set_aside(place, owned.job_name())
+        is_taken = disks.exists(place)
+        if owned.is_log(flags) and owned.is_marked(place, owned.job_name()):  # Others may have added to it since.
+            return open_for_real(place, flags & ~os.O_EXCL, mode)
+        if owned.is_log(flags) and (is_taken or not is_afresh):  # It goes on in this machine's own.
+            return None
+        if flags & os.O_APPEND and not is_afresh:
+            return _private_copy(place, flags)
+        if not (is_taken or is_afresh):
+            return None
+        place = owned.make_room(path, keeps_contents=not is_afresh)
+        flags |= os.O_CREAT
+    return open_for_real(place, flags & ~os.O_EXCL | (os.O_NOFOLLOW if flags & os.O_EXCL else 0), mode)
+
+
+def _private_copy(path: str, flags: int) -> int:
+    """What a job adds to a file that it also reads rests on the lost file, and so belongs in no other."""
+    descriptor = handles.placeholder()
+    with contextlib.suppress(FileNotFoundError):
+        shutil.copyfile(path, f"/proc/self/fd/{descriptor}")
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags & os.O_APPEND)
     return descriptor
 
 
@@ -320,10 +373,16 @@ def _record_temporary_files(tempfile: Any) -> None:
         made.note(name)
         disk = request.outcome() if request.is_logged else request.carry_out(make)
         disks.note_creation(name, site_of(name), is_logged=request.is_logged, is_temporary=True)
-        if request.is_logged and disks.is_lost(name, disk):
+        owned.note_birth(name, site_of(name), is_logged=request.is_logged)
+        if request.is_logged and owned.is_lost(name, disk):
             with unrecorded():
                 os.makedirs(os.path.dirname(path), exist_ok=True)
+                if disks.exists(name) and not owned.has(name):
+                    _require_ownership(os.lstat(path), name)
+                    owned.set_aside(name, owned.job_name())
                 make()
+            owned.note_rebuilt(name)
+        owned.note_temporary(name)
         return path
 
     def mkstemp(folder: Any, prefix: Any, suffix: Any, flags: int, kind: Any) -> tuple[int, Any]:
@@ -343,7 +402,9 @@ def _record_temporary_files(tempfile: Any) -> None:
             token = site_of(name)
             descriptor = request.carry_out(make, lambda it: _describe(it, name, True)._replace(token=token))
             disks.note_creation(name, token, is_logged=False, is_temporary=True)
+            owned.note_birth(name, token, is_logged=False)
             Handle(descriptor, name, flags, token).begin(0, is_logged=False)
+        owned.note_temporary(name)
         handles.by_descriptor[descriptor].fileno(is_kept=True)
         return descriptor, path
 

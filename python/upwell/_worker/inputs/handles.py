@@ -24,7 +24,7 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._process import thread
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import disks, fresh_maps, large_files, maps, markers, outside
+from upwell._worker.inputs import disks, fresh_maps, large_files, maps, markers, outside, owned
 from upwell._worker.inputs.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -85,6 +85,11 @@ def placed_writers() -> list[Handle]:
     return [it for it in map(find, list(by_descriptor)) if it and it._is_writable and not it._flags & os.O_APPEND]
 
 
+def appended_bytes(path: str) -> int:
+    """By the handles that are still open."""
+    return sum(it._total_bytes for it in list(by_descriptor.values()) if it._name == path)
+
+
 def placeholder(size_bytes: int = 0) -> int:
     descriptor = os.memfd_create("replayed")
     ftruncate(descriptor, size_bytes)
@@ -102,10 +107,12 @@ def note_move(source: str, target: str | None) -> None:
 class Handle:
     def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
         self.descriptor, self.inode = descriptor, fstat(descriptor).st_ino
-        self.path: str | None = os.path.normpath(path)
+        self.path: str | None = os.path.normpath(owned.find(path))
         self.has_object = False
         self.is_lost = False
         """What the log says was written to it is not there, and is written again."""
+        self._is_redone = False
+        """So is the logged write that a replay has come to."""
         self.is_trace = False
         """A bare descriptor that appends, as hot loops have. A run of those waits only for inputs that are new."""
         self._written_at = time.monotonic()
@@ -184,13 +191,16 @@ class Handle:
         name, flags, token, total_bytes = saved
         handle = Handle(io.FileIO.fileno(raw), name, flags, token, is_real=is_real)
         handle.path, handle._step, handle._has_looked = path, None, True
+        handle.is_lost = handle._is_writable and owned.is_rebuilt(path)
         handle._total_bytes = handle._logged_bytes = total_bytes
         handle.serve(raw)
 
     def note_reopening(self, *, is_gone: bool) -> None:
         """An image has been restored. If the file `is_gone`, a placeholder has its number."""
         self.inode, self._is_real = fstat(self.descriptor).st_ino, self._is_real and not is_gone
-        self._may_have_tail = True
+        self.path = self.path and owned.find(self.path)
+        self.is_lost = self._is_writable and self.path is not None and owned.is_rebuilt(self.path)
+        self._may_have_tail = not self.is_lost
 
     def has_only_recorded_reads(self) -> bool:
         return self._is_real and not self._is_writable and not self._is_exposed and self._kept is None
@@ -306,13 +316,18 @@ class Handle:
         if not Recorder.is_recording() and not self._is_complete:
             outside.note_stray_change()
             self._go_live(may_create=True)
-            return write(self.descriptor, data)
+            return self._note_appended(write(self.descriptor, data))
         if not self._is_author:
             return self._write_once(data)
         if not self._leaves_out(self.tell(), data):
             return _write_logged(self.descriptor, data)
         lseek(self.descriptor, len(data), os.SEEK_CUR)
         return len(data)
+
+    def _note_appended(self, size_bytes: int) -> int:
+        if self._name in owned.appended:
+            owned.appended[self._name] += size_bytes
+        return size_bytes
 
     def write_at(self, data: Any, offset: int) -> int:
         position = lseek(self.descriptor, 0, os.SEEK_CUR)
@@ -368,11 +383,13 @@ class Handle:
             is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
             self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
             self._last, self._may_have_tail = (_writer(), past), not self.is_lost
-            if self._flags & os.O_APPEND and not self.is_lost:
+            # An earlier recovery on this machine may have made the append again.
+            self._is_redone = self.is_lost and not (appends and fstat(self.descriptor).st_size >= past.position)
+            if appends and not self._is_redone:
                 lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
         if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
-            count = _write_logged(self.descriptor, data[:count]) if self.is_lost else count
-            lseek(self.descriptor, 0 if self.is_lost else count, os.SEEK_CUR)
+            count = _write_logged(self.descriptor, data[:count]) if self._is_redone else count
+            lseek(self.descriptor, 0 if self._is_redone else count, os.SEEK_CUR)
         else:
             assert request is not None
             self._go_live(may_create=True)
@@ -499,6 +516,8 @@ class Handle:
     def fileno(self, *, is_kept: bool = False) -> int:
         """Native code may now do anything with the file. If the number `is_kept`, it need not ask again."""
         self._is_exposed, self._is_changed = True, self._is_writable
+        if not is_kept:  # Nothing counts what is appended by its number.
+            owned.appended.pop(self._name, None)
         if self.await_file:
             self._open_real()
         if self._is_readable and self._is_writable and self.path and not self.is_lost:
@@ -571,6 +590,7 @@ class Handle:
         finally:
             if by_descriptor.get(self.descriptor) is self:
                 del by_descriptor[self.descriptor]
+                self._note_appended(self._total_bytes)
             close_descriptor()
         if is_news and is_unsaved and Recorder.is_recording():
             record(self._token, is_mapped)
@@ -592,7 +612,7 @@ class Handle:
         if self.await_file:
             self.await_file()
         if not self._is_real and self.path is not None and not (self._is_writable and disks.is_guarded):
-            with io.FileIO(open_for_real(self.path, self._flags & ~_CREATING | flags, 0o666)) as real:
+            with unrecorded(), io.FileIO(open_for_real(self.path, self._flags & ~_CREATING | flags, 0o666)) as real:
                 self._take(real.fileno(), is_real=True)
 
     def _require_path(self) -> None:

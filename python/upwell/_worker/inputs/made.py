@@ -10,6 +10,7 @@ import contextlib
 import os
 from typing import Any
 
+from upwell._native import OwnFiles
 from upwell._process import process, thread
 
 _MAX_FOLDERS = 64
@@ -52,11 +53,19 @@ def by_this_job() -> list[str]:
     return [path for path in made if not any(each.startswith(os.path.realpath(path) + os.sep) for each in opened)]
 
 
+def in_use() -> set[str]:
+    """What is open or mapped."""
+    with open("/proc/self/maps", "rb") as table:
+        return _open_paths() | {os.fsdecode(line[line.find(b"/") : -1]) for line in table}
+
+
 def _open_paths() -> set[str]:
     return {os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in os.listdir("/proc/self/fd")}
 
 
 def unsynced() -> set[str]:
+    if written := OwnFiles.take_written():
+        _unsynced.setdefault(_task(), set()).update(written)
     return set(_unsynced.get(_task(), ()))
 
 
@@ -67,15 +76,7 @@ def sync(paths: set[str]) -> None:
     opened = _open_paths()
     for noted in list(_unsynced.values()):
         noted -= {path for path in paths if os.path.realpath(path) not in opened}
-    for path in paths | set(map(os.path.dirname, paths)):
-        # To close a file gives up the process's locks on it. The checkpoint itself syncs those that are open.
-        if os.path.realpath(path) not in opened and (os.path.isfile(path) or os.path.isdir(path)):
-            with contextlib.suppress(OSError):  # It may have gone since.
-                descriptor = os.open(path, os.O_RDONLY)
-                try:
-                    os.fsync(descriptor)
-                finally:
-                    os.close(descriptor)
+    OwnFiles.sync(list(paths))
 
 
 def _task() -> bytes | None:

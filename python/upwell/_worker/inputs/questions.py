@@ -12,7 +12,7 @@ from typing import Any
 
 from upwell._recording import site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import disks, folders, locations, outside, sites
+from upwell._worker.inputs import disks, folders, locations, outside, owned, sites
 from upwell._worker.inputs.sites import Author
 
 _QUESTIONS = {
@@ -80,6 +80,8 @@ def _asking(real: Any, name: str) -> Any:
         if not path or not is_logged(path, asker[1]):
             return real(*args, **keywords)
         site = site_for(asker[0], name, path, args, keywords) if descriptor is None else sites.at(asker[0], name, path)
+        if owned.displaced and args and descriptor is None:
+            args = owned.follow(subject, path), *args[1:]
         ask = functools.partial(real, *args, **keywords)
         if name in _LISTINGS:
             path = (os.path.dirname(path) if real.__module__ == "glob" else path) + os.sep
@@ -92,7 +94,7 @@ def _asking(real: Any, name: str) -> Any:
         if name not in _OF_PRESENCE:
             return outside.observe(site, ask, path)
         was_there, disk = outside.observe(site, lambda: (ask(), disks.disk_of(path)), path)
-        if not was_there or disks.is_remade(path) or not disks.is_lost(path, disk):
+        if not was_there or disks.is_remade(path) or not owned.is_lost(path, disk):
             return was_there
         with unrecorded():  # What was on a lost disk is gone, and must be made again.
             return ask()

@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded
-from upwell._worker.inputs import disks, native_reads, outside, sites, temporary_tables
+from upwell._worker.inputs import disks, native_reads, outside, owned, sites, temporary_tables
 from upwell._worker.inputs.outside import Request
 
 ROWS_AT_A_TIME = 10_000
@@ -263,7 +263,7 @@ class Session:
         return outcome, cursor
 
     def _skip(self, connection: Any, statement: Statement, outcome: Outcome) -> None:
-        if self._is_gone or disks.is_lost(self.path, outcome.disk):
+        if self._is_gone or owned.is_redone(self.path, outcome.disk):
             with unrecorded():
                 if not (outcome.error and _is_busy(outcome.error)):
                     self._execute(connection, statement)

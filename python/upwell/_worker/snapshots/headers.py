@@ -10,6 +10,7 @@ import sys
 from typing import Any
 
 from upwell._process import attached, process
+from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks, made
 from upwell._worker.snapshots import substitutes
 from upwell._worker.snapshots.writing import Header
@@ -19,13 +20,20 @@ _GAUGES = re.compile(r"/proc/(loadavg|\d+/task/\d+/schedstat)")
 """What the session reads for its own sake, and opens again."""
 
 
-def header_of(subject: str, needed: list[str], wanted: substitutes.Wanted, *, lists_made: bool) -> Header:
+def header_of(
+    subject: str,
+    needed: list[str],
+    wanted: substitutes.Wanted,
+    *,
+    lists_made: bool,
+    files: own_files.Saved | None = None,
+) -> Header:
     program = attached().program
     packages = filter(None, [program.environment.working_dir, *program.environment.modules])
     archives = [(package.digest, package.archive._id) for package in packages]
     shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.packages")) else []
-    own = {path: disks.disk_of(path) for path in made.by_this_job()} if lists_made else {}
-    return Header(subject, program.job, archives, shelves, _outputs(), own, needed, wanted)
+    own = {path: disks.disk_of(path) for path in own_files.not_carried(files, made.by_this_job())} if lists_made else {}
+    return Header(subject, program.job, archives, shelves, _outputs(), own, needed, wanted, files=files)
 
 
 def is_task_or_script() -> bool:

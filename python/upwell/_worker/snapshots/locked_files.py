@@ -28,7 +28,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from upwell._native import Noise, birth_ns, claim_file, has_only_changes_of, keep_claims
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import disks, handles, maps, native_reads, outside
+from upwell._worker.inputs import disks, handles, maps, native_reads, outside, owned
 
 if TYPE_CHECKING:
     from upwell._worker.actors import HostedActor
@@ -181,9 +181,9 @@ def _find() -> list[File]:
     exclusive = [it.path for it in locked if it.is_updated and any(lock[1:] == (True, 0, 0) for lock in it.locks)]
     if any(exclusive.count(path) > 1 for path in exclusive):  # Two openings could not share it as duplicates do.
         return []
-    folders, owned = {os.path.dirname(it.path) for it in locked if it.is_written}, with_journals(exclusive)
+    folders, kept = {os.path.dirname(it.path) for it in locked if it.is_written}, with_journals(exclusive)
     return [
-        it._replace(is_owned=it.is_written and it.path in owned)
+        it._replace(is_owned=it.is_written and it.path in kept)
         for it in files
         if it in locked or (it.is_written and os.path.dirname(it.path) in folders)
     ]
@@ -293,6 +293,8 @@ class LockedFiles:
         contents, self._contents = self._contents, {}
         if not is_restored:
             return
+        if owned.displaced:
+            contents = self._follow_displacements(contents)
         # Whoever has a file's lock meanwhile may remove its journals.
         journals = [it for it in self.files if it.is_carried and it.path not in self._tenures]
         for files in [it for it in self.files if it not in journals], journals:
@@ -318,6 +320,13 @@ class LockedFiles:
             remove(self._journals)
         self.files = [it._replace(status=os.fstat(it.descriptor)) for it in self.files]
         self._claim(self.files)
+
+    def _follow_displacements(self, contents: dict[str, mmap.mmap]) -> dict[str, mmap.mmap]:
+        self.files = [it._replace(path=owned.find(it.path)) for it in self.files]
+        self._held = {it.path: it for it in _claimable(self.files)}
+        self._tenures = {owned.find(path): tenure for path, tenure in self._tenures.items()}
+        self._journals = set()  # Any that are here are the other file's.
+        return {owned.find(path): saved for path, saved in contents.items()}
 
     @contextlib.contextmanager
     def constructing(self, actor: HostedActor) -> Iterator[None]:

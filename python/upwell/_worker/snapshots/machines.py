@@ -6,6 +6,7 @@ import functools
 import os
 import random
 import time
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _native
@@ -35,15 +36,18 @@ class Needs(NamedTuple):
     resources: dict[str, float]
     made: list[str]
     """Files and folders that it has made, and may come back to."""
+    carried: list[str]
+    """Those that it has open or mapped, and that a restore would put back."""
 
 
 @unrecorded()
-def check_snapshot(node: str, requirements: bytes, made: dict[str, int]) -> list[str]:
+def check_snapshot(node: str, requirements: bytes, made: dict[str, int], carried: Sequence[str] = ()) -> list[str]:
     if get_runtime_context().get_node_id() != node:
         raise ConnectionError(f"node {node} is down")
     _native.keep_spare_libraries(requirements)
     absent = [path for path, inode in made.items() if _inode_of(path) != inode]
-    return _native.image_lacks(requirements) + [f"{path}, which it made in no shared folder" for path in absent[:1]]
+    lacks = _native.image_lacks(requirements, [(path, os.devnull) for path in carried])
+    return lacks + [f"{path}, which it made in no shared folder" for path in absent[:1]]
 
 
 def _inode_of(path: str) -> int | None:
@@ -79,7 +83,7 @@ class Machines:
         unasked, objection = _chooser.sample(sorted(others), min(len(others), _MAX_ASKED)), None
         while wanted and unasked:
             asked, unasked = unasked[:wanted], unasked[wanted:]
-            answers = [self._ask(others[machine], requirements, made) for machine in asked]
+            answers = [self._ask(others[machine], requirements, made, needs.carried) for machine in asked]
             for machine, answer in zip(asked, answers, strict=True):
                 try:
                     lacks = get(answer, timeout=_PATIENCE_S)

@@ -19,7 +19,7 @@ from typing import NamedTuple
 from upwell import _script_files
 from upwell._process import process, thread
 from upwell._recording import unrecorded
-from upwell._worker.inputs import handles, maps, native_reads
+from upwell._worker.inputs import disks, handles, maps, native_reads, owned
 from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, Identity, is_database
 
@@ -83,17 +83,30 @@ def _removed_maps(files: list[_File], doomed: list[str]) -> list[_File]:
     return [it for it in alone if it.status.st_nlink == (it.path in doomed) and it.status.st_size <= _MAX_REMOVED_BYTES]
 
 
-def _sort() -> tuple[list[_File], list[_File]]:
-    """Those that can be held, and the others. A map of Python's has a descriptor of its own."""
+def _opened(access: int) -> list[_File]:
     files = []
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
             flags, status = fcntl.fcntl(descriptor, fcntl.F_GETFL), os.fstat(descriptor)
-            if descriptor > 2 and flags & os.O_ACCMODE == os.O_RDWR and stat.S_ISREG(status.st_mode):
+            if descriptor > 2 and flags & os.O_ACCMODE == access and stat.S_ISREG(status.st_mode):
                 path, position = os.readlink(f"/proc/self/fd/{descriptor}"), os.lseek(descriptor, 0, os.SEEK_CUR)
                 flags &= os.O_ACCMODE | os.O_APPEND | os.O_SYNC
                 files.append(_File(descriptor, path, status, flags, position, os.get_inheritable(descriptor)))
-    files = [it for it in files if not _script_files.is_one(it.path)]  # A script's `Output` sees to those.
+    return [it for it in files if not _script_files.is_one(it.path)]  # A script's `Output` sees to those.
+
+
+def _logs() -> list[_File]:
+    """An image has no copy of these. One that is the job's own travels as that, and any other is each machine's own."""
+    return [it for it in _opened(os.O_WRONLY) if it.flags & os.O_APPEND and it.status.st_nlink and _is_recorded(it)]
+
+
+def _is_recorded(file: _File) -> bool:
+    return handles.find(file.descriptor) is not None and not locked_files.locks_of(file.descriptor)
+
+
+def _sort() -> tuple[list[_File], list[_File]]:
+    """Those that can be held, and the others. A map of Python's has a descriptor of its own."""
+    files = _opened(os.O_RDWR)
     openings = collections.Counter((it.status.st_dev, it.status.st_ino) for it in files)
     held = [it for it in files if _can_be_held(it, openings[it.status.st_dev, it.status.st_ino])]
     return held, [it for it in files if it not in held]
@@ -119,6 +132,8 @@ class OpenFiles:
     def __init__(self) -> None:
         self.paths: list[str] = []
         """Of those that the last image needs in place."""
+        self.databases: list[str] = []
+        """Even a copy of one of these would not do, since SQLite knows its file by the inode."""
         self.maps: dict[str, int] = {}
         """The writable ones that the last image has. It holds none in the middle of a call, but ahead of a removal."""
         self.identities: dict[str, Identity | None] = {}
@@ -148,20 +163,27 @@ class OpenFiles:
         self.identities = {path: Identity.of(path) for path in self.maps}
         self.removed_maps, held = [it.path for it in removed], [it for it in held if it not in removed]
         held += [it for it in others if it.path in self.maps and not locked_files.locks_of(it.descriptor)]
-        self._saved = [(it, handles.find(it.descriptor), _secure(it)) for it in held]
+        for path in self.maps:
+            owned.note_map(path)
+        self._saved = [(it, handles.find(it.descriptor), _secure(it)) for it in (*held, *_logs())]
         self.paths = [it.path for it in held if it.status.st_nlink]
+        self.databases = [it.path for it in held if it.status.st_nlink and is_database(it.descriptor)]
         self._saved += [(it._replace(status=_without_links(it.status)), None, b"") for it in removed]
         return [it.descriptor for it, _, _ in self._saved]
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         saved, self._saved = self._saved, []
         moved = _follow_maps(self.identities) if is_restored and self.maps else {}
+        for other in list(handles.by_descriptor.values()) if is_restored and owned.rebuilt else ():
+            if other.path and owned.is_rebuilt(other.path) and all(other is not it for _, it, _ in saved):
+                other.note_reopening(is_gone=False)
         for file, handle, contents in saved if is_restored else ():
             try:
-                opened, is_gone = _reopen(file._replace(path=moved.get(file.path, file.path)), contents), False
+                path = moved.get(file.path) or owned.find(file.path)
+                opened, is_gone = _reopen(file._replace(path=path), contents), False
             except OSError:  # A call that is about to be replayed may have moved it.
                 opened, is_gone = handles.placeholder(file.status.st_size), True
-            os.lseek(opened, file.position, os.SEEK_SET)
+            os.lseek(opened, *((0, os.SEEK_END) if owned.is_log(file.flags) else (file.position, os.SEEK_SET)))
             os.dup2(opened, file.descriptor, inheritable=file.is_inheritable)
             os.close(opened)
             if handle:
@@ -187,9 +209,15 @@ def _secure(file: _File) -> bytes:
 
 
 def _reopen(file: _File, contents: bytes) -> int:
+    if file.status.st_nlink and owned.is_log(file.flags) and not disks.exists(file.path):
+        absent = disks.absent(file.path)
+        os.makedirs(os.path.dirname(file.path), exist_ok=True)
+        log = os.open(file.path, file.flags | os.O_CREAT, stat.S_IMODE(file.status.st_mode))
+        disks.note_put_back(absent)
+        return log
     if file.status.st_nlink:
         return os.open(file.path, file.flags)
-    opened = None
+    opened: int | None = None
     if not file.path.startswith(_IN_MEMORY):
         with contextlib.suppress(OSError):
             opened = os.open(os.path.dirname(file.path), os.O_RDWR | os.O_TMPFILE, 0o600)

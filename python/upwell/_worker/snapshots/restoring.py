@@ -15,6 +15,7 @@ from upwell import _errors, _native
 from upwell._descriptors import out_of_the_way
 from upwell._native import Performer, Recorder, adopt
 from upwell._process import Package, process
+from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks
 from upwell._worker.snapshots import first_release
 from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header
@@ -43,6 +44,11 @@ class _Note(NamedTuple):
     variables: dict[str, str]
     past_turns: list[_Turns]
     put_back: list[str]
+    files: own_files.Outcome | None = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """An image of format 35 carries no files, and knows of no such field."""
+        return _Note, self[:] if self.files else self[:-1]
 
 
 def is_image(checkpoint: Any) -> bool:
@@ -62,7 +68,8 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
     lost += [path for path in header.needed if order.has_fallback and not disks.exists(path)]
     while True:
         engine = first_release.engine_for(header.requirements)
-        substitutes = header.wanted.moved() + engine.substitutes
+        files = own_files.put_back(header.files) if header.files and not lost else None
+        substitutes = header.wanted.moved() + engine.substitutes + (files.substitutes() if files else [])
         lacks = lost or _native.image_lacks(header.requirements, substitutes)
         if lacks and not order.has_fallback and (missing := header.wanted.missing()):
             substitutes += missing
@@ -74,12 +81,14 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
             handover, descriptors = capturer.hand_over()
             put_back = [each for path in header.outputs for each in disks.absent(path)]
-            note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past], put_back)
+            note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past], put_back, files)
             try:
                 _native.restore_image(images, _encode(note, tag, engine), descriptors, substitutes)
             except _native.ImageRefused as refusal:
                 lacks = [str(refusal)]
             capturer.carry_on()
+        if files:
+            own_files.take_back(files)
         warning = (
             f"{header.subject} cannot be restored from its snapshot on node {session.node_id}, which lacks "
             f"{', '.join(lacks)}. Other nodes are tried. If none has all that it needs, the snapshot is kept, and it "
@@ -113,6 +122,7 @@ def note_behind_handover(encoded: bytes) -> _Note:
 def settle_in(note: _Note, hooks: list[SnapshotHook]) -> None:
     os.environ.update(note.variables)
     disks.note_restore(note.put_back)
+    own_files.go_on(note.files)
     for hook in hooks:
         hook.after_snapshot(is_restored=True)
 

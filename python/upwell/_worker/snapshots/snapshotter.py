@@ -16,9 +16,10 @@ import time
 from typing import TYPE_CHECKING
 
 from upwell import _native, _recording
-from upwell._native import Capturer, Noise, Performer, Recorder, SessionLost
+from upwell._native import Capturer, Noise, OwnFiles, Performer, Recorder, SessionLost
 from upwell._process import process, thread
 from upwell._recording import unrecorded
+from upwell._worker.checkpoints import contents, own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import changes, commands, large_files, locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
@@ -64,7 +65,7 @@ class Snapshotter:
         self.is_in_use = False
         """It has met a long step, or an actor that cannot be pickled."""
         self.capturer = Capturer(session)
-        self._session = session
+        self._session = contents.session = session
         self._performer = Performer(session)
         self._writing = Writing(session, self.capturer)
         self._pace = Pace()
@@ -105,6 +106,7 @@ class Snapshotter:
     def end_task(self, run: Run) -> None:
         if self._step and self._step[0] == run.id:
             Noise.set_holds_lock(False)
+            own_files.end_task()
             self.stand_down()
 
     def stand_down(self) -> None:
@@ -409,6 +411,7 @@ class Snapshotter:
             if run and not (actor and actor.is_replying):
                 is_young = self._step is not None and time.monotonic() - self._step[1] < _FIRST_IN_A_STEP_S
                 self._scratch.before_savepoint(run, is_early=self._is_for_noise and is_young)
+            files = own_files.save()
             outcome = self._fork_image(left)
         finally:
             if not isinstance(outcome, _native.Resumed):
@@ -435,10 +438,12 @@ class Snapshotter:
             is_unrepeatable = bool(actor and actor.is_replying and not self.open_files.maps)
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=is_unrepeatable)
             resources = process.actor.resources if process.actor else run.resources if run else {}
-            needs = Needs(resources, made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place())
+            paths = made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place()
+            carried = sorted(made.in_use().intersection(OwnFiles.carried())) if files else []
+            needs = Needs(resources, own_files.not_carried(files, paths) + self.open_files.databases, carried)
             wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths)
             needed = self._scratch.needed if self._is_for_noise else []
-            header = header_of(subject, needed, wanted, lists_made=is_task_or_script())
+            header = header_of(subject, needed, wanted, lists_made=is_task_or_script(), files=files)
             work = self._writing, *outcome, header, needs, made.unsynced(), run
             _thread.start_new_thread(self._write, work)
             self._is_writing = True

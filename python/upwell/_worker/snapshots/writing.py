@@ -13,6 +13,7 @@ from upwell._worker.snapshots.machines import Machines, Needs
 
 if TYPE_CHECKING:
     from upwell._native import Capturer, ImageWriter, ObjectRef, Session
+    from upwell._worker.checkpoints.own_files import Saved
     from upwell._worker.snapshots.substitutes import Wanted
 
 TAG = 73
@@ -45,6 +46,8 @@ class Header(NamedTuple):
     wanted: Wanted
     requirements: bytes = b""
     base: bytes = b""
+    files: Saved | None = None
+    """Those of its own that it carries."""
 
 
 class Base(NamedTuple):

@@ -1,0 +1,186 @@
+//! The files that this worker's job has made, by Python or by native code: see the `files` crate.
+
+pub mod notes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::{Mutex, MutexGuard};
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use upwell_files::{Disks, Ledger, Tracker, changes};
+
+use self::notes::Act;
+
+/// What is there can be made again, or is no file.
+const PASSED_OVER: [&[u8]; 2] = [b"/.cache/", b"/__pycache__"];
+const KERNELS_FOLDERS: [&str; 3] = ["/dev", "/proc", "/sys"];
+
+struct Job {
+    ledger: Ledger,
+    disks: Option<Disks>,
+    /// What native code has opened for writing since that was last asked, whoever made it.
+    written: BTreeSet<PathBuf>,
+    /// For the checkpoints that Python takes.
+    tracker: Option<Tracker>,
+}
+
+const NO_JOB: Job = Job { ledger: Ledger::new(), disks: None, written: BTreeSet::new(), tracker: None };
+
+/// Its lock is never held while the interpreter's is waited for.
+static JOB: Mutex<Job> = Mutex::new(NO_JOB);
+static IS_IN_USE: AtomicBool = AtomicBool::new(false);
+
+/// With all that native code has done so far.
+fn job() -> MutexGuard<'static, Job> {
+    let mut job = JOB.lock();
+    IS_IN_USE.store(true, Relaxed);
+    let mut notes = notes::take().into_iter();
+    while let Some((act, path)) = notes.next() {
+        let target = if act == Act::Move { notes.next().map(|(_, target)| target) } else { None };
+        match (place_of(&path), target.as_deref().and_then(place_of)) {
+            (Some(source), Some(target)) => {
+                job.ledger.follow_move(&source, &target);
+                job.written.extend([source, target]);
+            }
+            (Some(place), None) if act != Act::Move => {
+                if act == Act::Make {
+                    job.ledger.add(place.clone(), false);
+                }
+                job.written.insert(place);
+            }
+            _ => {}
+        }
+    }
+    job
+}
+
+/// How the ledger knows a path: by the folder that it really lies in. None if it is not for the ledger.
+fn place_of(path: &Path) -> Option<PathBuf> {
+    let mut folders = path.ancestors().skip(1);
+    let place = folders.find_map(|folder| Some(folder.canonicalize().ok()?.join(path.strip_prefix(folder).ok()?)))?;
+    let is_kernels = KERNELS_FOLDERS.iter().any(|it| place.starts_with(it)) && !place.starts_with("/dev/shm");
+    let is_cache = PASSED_OVER.iter().any(|part| memchr::memmem::find(place.as_os_str().as_bytes(), part).is_some());
+    (!is_kernels && !is_cache).then_some(place)
+}
+
+fn claim_thread() {
+    upwell_interpose::set_claimed(true);
+}
+
+#[pyclass(frozen, module = "upwell._native", get_all)]
+pub struct FileEntry {
+    mode: u32,
+    size_bytes: u64,
+    modified_ns: i64,
+    inode: u64,
+    born_ns: u64,
+    is_mapped: bool,
+    target: Option<OsString>,
+}
+
+impl From<changes::Entry> for FileEntry {
+    fn from(entry: changes::Entry) -> Self {
+        let changes::Entry { mode, size_bytes, modified_ns, inode, born_ns, is_mapped, target } = entry;
+        FileEntry { mode, size_bytes, modified_ns, inode, born_ns, is_mapped, target }
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct OwnFiles;
+
+#[pymethods]
+impl OwnFiles {
+    #[staticmethod]
+    #[pyo3(signature = (path, *, is_tree = false))]
+    fn add(path: PathBuf, is_tree: bool) {
+        if let Some(place) = place_of(&path) {
+            job().ledger.add(place, is_tree);
+        }
+    }
+
+    #[staticmethod]
+    fn remove(path: PathBuf) {
+        place_of(&path).inspect(|place| job().ledger.remove(place));
+    }
+
+    #[staticmethod]
+    fn has(path: PathBuf) -> bool {
+        place_of(&path).is_some_and(|place| job().ledger.has(&place))
+    }
+
+    #[staticmethod]
+    fn follow_move(source: PathBuf, target: PathBuf) {
+        place_of(&source).zip(place_of(&target)).inspect(|(source, target)| job().ledger.follow_move(source, target));
+    }
+
+    #[staticmethod]
+    fn paths() -> Vec<(OsString, bool)> {
+        job().ledger.paths().map(|(path, is_tree)| (path.into(), is_tree)).collect()
+    }
+
+    #[staticmethod]
+    fn is_empty() -> bool {
+        job().ledger.is_empty()
+    }
+
+    #[staticmethod]
+    fn end_task() {
+        notes::take();
+        if IS_IN_USE.load(Relaxed) {
+            IS_IN_USE.store(false, Relaxed);
+            *JOB.lock() = NO_JOB;
+        }
+    }
+
+    #[staticmethod]
+    fn take_written() -> Vec<OsString> {
+        std::mem::take(&mut job().written).into_iter().map(PathBuf::into).collect()
+    }
+
+    #[staticmethod]
+    fn sync(py: Python, paths: Vec<PathBuf>) -> io::Result<()> {
+        py.detach(|| upwell_files::sync(&paths, claim_thread))
+    }
+
+    #[staticmethod]
+    fn look(mounts: BTreeMap<PathBuf, bool>, temporary: Vec<PathBuf>) -> io::Result<()> {
+        let Job { ledger, disks, tracker, .. } = &mut *job();
+        tracker.get_or_insert_default().look(ledger, disks.insert(Disks { mounts, temporary }))
+    }
+
+    #[staticmethod]
+    fn next_link(py: Python, max_bytes: usize) -> io::Result<Bound<PyBytes>> {
+        let link = job().tracker.get_or_insert_default().next_link(max_bytes, claim_thread)?;
+        Ok(PyBytes::new(py, &link))
+    }
+
+    #[staticmethod]
+    fn begin_chain() {
+        job().tracker = None;
+    }
+
+    #[staticmethod]
+    fn whole_bytes() -> usize {
+        job().tracker.as_ref().map_or(0, Tracker::whole_bytes)
+    }
+
+    #[staticmethod]
+    fn carried() -> Vec<OsString> {
+        job().tracker.iter().flat_map(Tracker::paths).map(OsString::from).collect()
+    }
+
+    #[staticmethod]
+    fn entries(link: &[u8]) -> io::Result<Vec<(OsString, Option<FileEntry>)>> {
+        Ok(changes::entries(link)?.into_iter().map(|(path, entry)| (path.into(), entry.map(FileEntry::from))).collect())
+    }
+
+    #[staticmethod]
+    fn apply(link: &[u8], drafts: BTreeMap<PathBuf, PathBuf>) -> io::Result<()> {
+        changes::apply(link, &drafts)
+    }
+}
