@@ -205,3 +205,31 @@ def test_the_calls_that_a_failure_left_undone_are_not_mixed_into_joblibs_next(on
             parallel(calls())
         (tmp_path / "failed").touch()
         assert parallel([joblib.delayed(abs)(7)]) == [7]
+
+
+def test_join_finishes_each_imap_whether_it_is_read_kept_or_dropped(tmp_path):
+    def touch(name):
+        (tmp_path / name).touch()
+        return name
+
+    def names(kind):
+        return (f"{kind}{number}" for number in range(20))
+
+    pool = Pool(2)
+    kept, half_read = pool.imap(touch, names("kept")), pool.imap_unordered(touch, names("half"))
+    first = next(half_read)
+    pool.imap(touch, names("dropped"))
+    pool.close()
+    pool.join()
+    assert len(list(tmp_path.iterdir())) == 60
+    assert list(kept) == list(names("kept")) and {first, *half_read} == set(names("half"))
+
+
+def test_an_input_that_fails_during_join_raises_for_its_reader():
+    pool = Pool(1)
+    values = pool.imap(abs, (1 // (5 - number) for number in range(10)))
+    pool.close()
+    pool.join()
+    assert [next(values) for _ in range(5)] == [0, 0, 0, 0, 1]
+    with pytest.raises(ZeroDivisionError):
+        next(values)

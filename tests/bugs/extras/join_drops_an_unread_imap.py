@@ -1,5 +1,4 @@
-# Bug G173: open.
-# Symptom: ", expected 10"
+# Bug G173: fixed.
 """A pool is given an `imap` that nobody reads, and is closed and joined. Python's own makes every call."""
 
 from _tools import *

@@ -19,6 +19,7 @@ from upwell._objects import get, put, wait
 from upwell._submission import batch
 from upwell.actor import kill
 from upwell.util.multiprocessing import scopes
+from upwell.util.multiprocessing.feeds import Feed
 from upwell.util.multiprocessing.labels import Labeller
 from upwell.util.multiprocessing.results import AsyncResult, OrderedIMapIterator, UnorderedIMapIterator
 from upwell.util.multiprocessing.results import PoolTaskError as PoolTaskError
@@ -103,7 +104,8 @@ class Pool:
         self._retired: dict[ObjectRef[Any], Any] = {}
         """Actors that get no more work, each by a call that returns once it has run what it had."""
         self._with_callbacks: weakref.WeakSet[AsyncResult] = weakref.WeakSet()
-        self._lazy_maps: weakref.WeakSet[Iterator[Chunk]] = weakref.WeakSet()
+        self._feeds: dict[Feed, None] = {}
+        """Of each `imap` that has not ended."""
         with batch():
             self._actor_pool = [(self._class.remote(self._setup), 0) for _ in range(size)]
         get([actor.__ray_ready__.remote() for actor, _ in self._actor_pool])
@@ -159,12 +161,12 @@ class Pool:
         return self._result(chunks, callback, error_callback)
 
     def imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None = 1) -> OrderedIMapIterator:
-        return OrderedIMapIterator(self._submissions(func, zip(iterable), chunksize), len(self._actor_pool))
+        return OrderedIMapIterator(self._feed(func, iterable, chunksize))
 
     def imap_unordered(
         self, func: Function, iterable: Iterable[Any], chunksize: int | None = 1
     ) -> UnorderedIMapIterator:
-        return UnorderedIMapIterator(self._submissions(func, zip(iterable), chunksize), len(self._actor_pool))
+        return UnorderedIMapIterator(self._feed(func, iterable, chunksize))
 
     def close(self) -> None:
         """Takes no more work. What has been asked for goes on."""
@@ -178,6 +180,9 @@ class Pool:
         """Takes no more work, and ends the processes at once."""
         with self._lock:
             self._closed = True
+            feeds, self._feeds = self._feeds, {}
+            for feed in list(feeds):
+                feed.stop()
             for actor in {*self._retired.values(), *(actor for actor, _ in self._actor_pool)}:
                 kill(actor)
 
@@ -185,11 +190,15 @@ class Pool:
         """Waits for the work that has been submitted, and for its callbacks. Then ends the processes."""
         if not self._closed:
             raise ValueError("Pool is still running")
+        feeds = list(self._feeds)
+        for feed in feeds:
+            feed.go_on_alone()
+        for feed in feeds:
+            feed.join()
         wait(list(self._retired), num_returns=len(self._retired))
         for result in list(self._with_callbacks):
             result.wait()
-        if not self._lazy_maps:  # An `imap` that is still being read has more to submit.
-            self.terminate()
+        self.terminate()
 
     def __enter__(self) -> Pool:
         self._check_running()
@@ -216,9 +225,13 @@ class Pool:
         if chunksize is not None and chunksize < 1:
             raise ValueError(f"Chunksize must be 1+, not {chunksize}")
         chunks = iter(lambda: list(itertools.islice(calls, chunksize or 1)), [])
-        submissions = (self._submit(func, chunk, {}) for chunk in chunks)
-        self._lazy_maps.add(submissions)
-        return submissions
+        return (self._submit(func, chunk, {}) for chunk in chunks)
+
+    def _feed(self, func: Function, iterable: Iterable[Any], chunksize: int | None) -> Feed:
+        submissions = self._submissions(func, zip(iterable), chunksize)
+        feed = Feed(submissions, len(self._actor_pool), lambda ended: self._feeds.pop(ended, None))
+        self._feeds[feed] = None
+        return feed
 
     def _submit(self, func: Function, calls: list[Any], kwargs: dict[str, Any]) -> Chunk:
         with self._lock:

@@ -3,15 +3,16 @@
 from __future__ import annotations
 
 import collections
-import itertools
+import contextlib
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from multiprocessing import TimeoutError
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import Recorder
 from upwell._objects import get, wait
+from upwell._process import process
 from upwell._recording import site_of
 from upwell.exceptions import RayError
 
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
     from concurrent.futures import Future
 
     from upwell._native import ObjectRef
+    from upwell.util.multiprocessing.feeds import Feed
 
     Chunk = ObjectRef[list[Any]]
     Callback = Callable[[Any], object] | None
@@ -137,14 +139,22 @@ class _Callbacks:
 
 
 class IMapIterator:
-    """Keeps `width` chunks under way. As in Ray, a call that raised gives a `PoolTaskError` in place of its value."""
+    """Keeps a chunk under way for each process. As in Ray, a call that raised gives a `PoolTaskError`."""
 
-    def __init__(self, submissions: Iterator[Chunk], width: int) -> None:
-        self._submissions = submissions
-        self._running = list(itertools.islice(submissions, width))
+    def __init__(self, feed: Feed) -> None:
+        self._feed, self._attachment = feed, process.attachment
+        self._running: list[Chunk] = []
         self._finished: dict[Chunk, None] = {}
-        self._unread = collections.deque(self._running)
+        self._unread: collections.deque[Chunk] = collections.deque()
         self._values: collections.deque[Any] = collections.deque()
+        for _ in range(feed.width):
+            self._add(feed.take())
+
+    def __del__(self) -> None:
+        # Not in a forked child, after a shutdown, or as Python ends.
+        if process.attachment and self._attachment and process.attachment.session is self._attachment.session:
+            with contextlib.suppress(RuntimeError):
+                self._feed.lose_reader()
 
     def __iter__(self) -> IMapIterator:
         return self
@@ -152,6 +162,9 @@ class IMapIterator:
     def next(self, timeout: float | None = None) -> Any:
         deadline = None if timeout is None else time.monotonic() + timeout
         while not self._values:
+            left_s = None if deadline is None else max(0, deadline - time.monotonic())
+            if not self._unread:
+                self._add(self._feed.await_more(left_s))
             if not self._unread:
                 raise StopIteration
             if chunk := self._readable():
@@ -159,7 +172,7 @@ class IMapIterator:
                 self._unread.remove(chunk)
                 self._values += _outcomes_of(chunk)
             else:
-                self._await_any(None if deadline is None else max(0, deadline - time.monotonic()))
+                self._await_any(left_s)
         return self._values.popleft()
 
     __next__ = next
@@ -172,9 +185,11 @@ class IMapIterator:
         if not ready:
             raise TimeoutError
         self._finished[ready[0]] = None
-        for chunk in itertools.islice(self._submissions, 1):
-            self._running.append(chunk)
-            self._unread.append(chunk)
+        self._add(self._feed.take(ready[0]))
+
+    def _add(self, chunks: list[Chunk]) -> None:
+        self._running += chunks
+        self._unread += chunks
 
 
 class OrderedIMapIterator(IMapIterator):
