@@ -12,10 +12,10 @@ import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _as_ray
-from upwell._native import ObjectRef, digest
+from upwell._native import ObjectRef, digest, stand_in
 from upwell._process import Attachment, Program, process
 from upwell._recording import unrecorded
-from upwell._serialization import VALUE_TAG, Pickler, loads, unpicklable
+from upwell._serialization import VALUE_TAG, Pickler, dumps, loads, unpicklable
 from upwell._sources import importer, storing
 from upwell._sources.collecting import text_of
 from upwell._submission import has_handles
@@ -34,6 +34,7 @@ class Code:
     _fingerprint: bytes | None = None
     _stored: dict[str, ObjectRef[Any]] | None = None
     _is_defined_here = False
+    _number: object = None
     reaches_actors = False
     """It has captured a handle, or looks one up. This is known once it has a ref."""
 
@@ -48,7 +49,7 @@ class Code:
         if (ref := stored.get(program.token)) is None:
             try:
                 self.fingerprint()
-                origin, pickler = self._origin(attachment), _ListingPickler()
+                origin, pickler = self._origin(), _ListingPickler()
                 # The last two are complete by the time that the pickler comes to them.
                 contents = pickler.payload((self.target, pickler.definitions, pickler.cells))
             except Exception as error:
@@ -61,14 +62,18 @@ class Code:
             self._stored = dict([*stored.items(), (program.token, ref)][-_REMEMBERED_PROGRAMS:])
         return ref
 
-    def _origin(self, attachment: Attachment) -> object:
+    def _origin(self) -> object:
         """Tells apart definitions that pickle alike, so that a worker does not let them share what they captured."""
         module, name = getattr(self.target, "__module__", ""), getattr(self.target, "__qualname__", "")
         if module != "__main__" and getattr(getattr(sys.modules.get(module), name, None), "_code", None) is self:
             return None  # Each process that imports it has the same.
-        if self._is_defined_here and process.is_worker:  # Its fingerprint is only a hash.
-            return attachment.session.caller_id, next(_numbers)
-        return self.fingerprint()
+        return self._serial() or self.fingerprint()
+
+    def _serial(self) -> object:
+        """Of a definition that a worker has made, whose fingerprint is only a hash."""
+        if self._number is None and self._is_defined_here and process.is_worker and process.attachment:
+            self._number = process.attachment.session.caller_id, next(_numbers)
+        return self._number
 
     def fingerprint(self) -> bytes:
         """Stands for this code when a replay's submissions are compared with the first run's.
@@ -101,7 +106,30 @@ class Code:
         return self._fingerprint or self.target
 
     def __getstate__(self) -> dict[str, Any]:
-        return {"target": self.target, "_fingerprint": self.fingerprint()}
+        number = self._serial()
+        return {
+            "target": self.target,
+            "_fingerprint": _Numbered(self.fingerprint(), number) if number else self.fingerprint(),
+        }
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        if isinstance(state["_fingerprint"], tuple):
+            self._fingerprint, self._number = state["_fingerprint"]
+
+
+class _Numbered(NamedTuple):
+    """It has the digest of the fingerprint alone, since a replay gives the same definition another number."""
+
+    fingerprint: bytes
+    number: object
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _numbered, (stand_in(dumps(self.fingerprint)), tuple(self))
+
+
+def _numbered(_stand_in: bytes, fields: tuple[bytes, object]) -> _Numbered:
+    return _Numbered(*fields)
 
 
 class _FingerprintPickler(Pickler):

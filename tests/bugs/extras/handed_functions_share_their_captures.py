@@ -1,5 +1,4 @@
-# Bug G156: open.
-# Symptom: ", expected [1, 1, 1, 1, 1, 1, 1, 1]"
+# Bug G156: fixed.
 """A task defines two equal functions, each with its own captured object, and has another task submit them. A worker
 gives them one object. They should have one each."""
 
