@@ -1,5 +1,4 @@
-# Bug K70: open.
-# Symptom: "got b'\x00\x00\x00\x00', expected"
+# Bug K70: fixed.
 """An async actor listens for datagrams, and comes back in an image while another process has its address. That is free
 again a moment later, but the actor hears nothing more. It should."""
 

@@ -1,5 +1,4 @@
-# Bug F293: open.
-# Symptom: "the actor Listener is dead: its constructor raised"
+# Bug F293: fixed.
 """One actor listens on an abstract Unix address, and one on a fixed port. Their node freezes, and they die in their
 replays on the same machine, since the addresses are in use. They should keep their state."""
 

@@ -13,7 +13,7 @@ from typing import Any
 from upwell._native import Recorder
 from upwell._recording import locate, told
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import datagrams, outside, sites, sockets
+from upwell._worker.inputs import addresses, datagrams, outside, sites, sockets
 
 _SOURCES = {"os": ("getpid", "getppid"), "socket": ("gethostname", "getfqdn"), "platform": ("node",)}
 _SCHEDULING = "getaffinity setaffinity getparam setparam getscheduler setscheduler rr_get_interval"
@@ -142,6 +142,6 @@ def _translate_bound_host() -> None:
         asker = outside.asker() if path else None
         with sockets.binding(asker[0], path) if asker else contextlib.nullcontext():
             datagrams.note_listening(self)
-            real(self, address)
+            addresses.bind(address, lambda: real(self, address))
 
     sites.replace(socket.socket, "bind", bind)

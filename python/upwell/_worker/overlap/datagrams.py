@@ -7,13 +7,16 @@ datagrams again, as many as it had sent more than it had received.
 from __future__ import annotations
 
 import _socket
+import _thread
 import collections
 import contextlib
+import errno
 import functools
 import os
 import select
 import selectors
 import socket
+import time
 import weakref
 from collections.abc import Callable, Container
 from typing import Any
@@ -25,6 +28,7 @@ from upwell._worker.inputs import conversations, outside, sites
 from upwell._worker.overlap.spawning import here
 
 _MAX_UNANSWERED = 64
+_REBIND_S = 0.05
 _MAX_RECEIVED_BYTES = 16 << 20
 """Once this much is in the record, its sockets no longer keep an actor from having an image."""
 _ENTRY_BYTES = 200
@@ -49,6 +53,8 @@ class _Images:
         self.mailboxes: list[Any] = []
         self._left_out: list[tuple[Any, Any, Any]] = []
         """With their own addresses and their peers'."""
+        self._unbound: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+        """Each with the address that was in use when it came back."""
         self._watches: list[tuple[Any, selectors.SelectorKey]] = []
 
     needs_rest = True
@@ -61,7 +67,7 @@ class _Images:
                 peer = None
                 with contextlib.suppress(OSError):
                     peer = _raw.getpeername(sock)
-                self._left_out.append((sock, _raw.getsockname(sock), peer))
+                self._left_out.append((sock, self._unbound.get(sock) or _raw.getsockname(sock), peer))
         numbers = [_number_of(sock) for sock, _, _ in self._left_out]
         for mailbox in self.mailboxes:
             for key in filter(None, map((mailbox.get_map() or {}).get, numbers)):
@@ -77,8 +83,8 @@ class _Images:
                 for option in _options.get(sock, ()):
                     with contextlib.suppress(OSError):
                         new.setsockopt(*option)
-                self._place(new, address, peer)
                 os.dup2(new.fileno(), _number_of(sock), inheritable=False)
+            self._place(sock, address, peer)
         for epoll, key in watches:
             reads, writes = key.events & selectors.EVENT_READ, key.events & selectors.EVENT_WRITE
             epoll.register(key.fd, (select.EPOLLIN if reads else 0) | (select.EPOLLOUT if writes else 0))
@@ -86,14 +92,30 @@ class _Images:
     def _place(self, sock: Any, address: Any, peer: Any) -> None:
         try:
             if address[1]:
-                sock.bind(address)
+                _raw.bind(sock, address)
         except OSError as error:
             if not peer:  # One that has a peer is given an address as it connects.
                 turns = self.mailboxes[0]._strand.turns
-                turns.warn("datagrams", f"was recovered, but cannot receive datagrams at {address} again: {error}.")
+                then = "It keeps trying." if error.errno == errno.EADDRINUSE else "That is another machine's address."
+                turns.warn("datagrams", f"was recovered, but cannot receive datagrams at {address}: {error}. {then}")
+                if error.errno == errno.EADDRINUSE:
+                    self._unbound[sock] = address
+                    _thread.start_new_thread(self._bind_when_free, (weakref.ref(sock),))
         if peer:
             with contextlib.suppress(OSError):
-                sock.connect(peer)
+                _raw.connect(sock, peer)
+
+    def _bind_when_free(self, reference: weakref.ref[Any]) -> None:
+        with unrecorded():
+            while (sock := reference()) and sock in self._unbound:
+                try:
+                    _raw.bind(sock, self._unbound[sock])
+                except OSError as error:
+                    if error.errno == errno.EADDRINUSE:
+                        del sock
+                        time.sleep(_REBIND_S)
+                        continue
+                self._unbound.pop(sock, None)
 
 
 _images = _Images()
