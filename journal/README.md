@@ -142,7 +142,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F252](bugs/F252-subclass-of-a-raw-file-broke-commands.md): a subclass of `io.FileIO` made every later command raise.
 - [F257](bugs/F257-replay-says-something-else-over-tls.md): a replay that says something else over TLS raises. **Still open, in whole or in part.**
 - [F258](bugs/F258-fixes-that-slow-programs.md): some fixes make programs many times slower, with no failure. **Still open, in whole or in part.**
-- [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened. **Still open, in whole or in part.**
+- [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened.
 - [F330](bugs/F330-streamed-command.md): an async actor that had streamed a command's output died in its replay.
 - [F350](bugs/F350-restore-overwrote-a-maps-file.md): a restore wrote over the file at the path of an actor's memory map.
 - [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it. **Still open, in whole or in part.**
@@ -170,12 +170,12 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G71](bugs/G71-lent-group-loses-its-other-bundles.md): a group that had given room back lost its other bundles too.
 - [G143](bugs/G143-busy-actor-suspended.md): an actor whose own thread was at work was suspended as idle.
 - [G155](bugs/G155-joblib-in-a-replay.md): an actor that had used joblib with Upwell's backend died in its replay.
-- [G156](bugs/G156-equal-functions-share.md): functions that were defined apart shared what they had captured. **Still open, in whole or in part.**
+- [G156](bugs/G156-equal-functions-share.md): functions that were defined apart shared what they had captured.
 - [G157](bugs/G157-get-if-exists-too-late.md): `get_if_exists` returned an actor that was ending.
 - [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again. **Still open, in whole or in part.**
 - [G171](bugs/G171-retried-generator-mixes-runs.md): a generator's retry gave some items twice, and others never.
 - [G172](bugs/G172-options-keep-the-callers-dict.md): `options()` kept its caller's dict.
-- [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read. **Still open, in whole or in part.**
+- [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read.
 - [G175](bugs/G175-join-read-on-in-an-imap.md): `Pool.join()` hung or raised, as it read on in an `imap`'s input.
 - [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay. **Still open, in whole or in part.**
 - [G294](bugs/G294-ping-overtakes-borrow.md): `get_if_exists` still returned an actor that then ended.
@@ -189,7 +189,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**
 - [K4](bugs/K4-pickle-is-trusted.md): a pickle was trusted with no proof that it holds the whole state. **Still open, in whole or in part.**
 - [K5](bugs/K5-pickle-changes-identity.md): even a pickle of plain data changed answers.
-- [K6](bugs/K6-frames-resumed-by-line.md): frames were resumed by line number, which is not where they were. **Still open, in whole or in part.**
+- [K6](bugs/K6-frames-resumed-by-line.md): frames were resumed by line number, which is not where they were.
 - [K7](bugs/K7-pickling-harms-the-actor.md): pickling harmed the living actor. **Still open, in whole or in part.**
 - [K8](bugs/K8-locals-emptied.md): the engine emptied the user's `locals()`.
 - [K9](bugs/K9-alarm-swallowed.md): the snapshot code swallowed what a signal handler raised.
@@ -206,7 +206,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K50](bugs/K50-transport-unlike-asyncios.md): an async actor's transport lost data with no failure.
 - [K51](bugs/K51-replay-reorders-async-calls.md): an async actor's replay ran its calls out of order.
 - [K54](bugs/K54-restore-undoes-anothers-writes.md): a restore undid what another process had written. **Still open, in whole or in part.**
-- [K70](bugs/K70-datagrams-fill-the-disks.md): an async actor that received datagrams filled the disks, with no failure. **Still open, in whole or in part.**
+- [K70](bugs/K70-datagrams-fill-the-disks.md): an async actor that received datagrams filled the disks, with no failure.
 - [K75](bugs/K75-large-map-loses-its-path.md): an actor waited for ever for the file of its large map. **Still open, in whole or in part.**
 - [K76](bugs/K76-task-removes-its-shard.md): a task waited for ever for a shard that it had removed.
 - [K77](bugs/K77-restored-cleanup-closes-a-file.md): a cleanup that came back with a pickle closed another file.
@@ -219,7 +219,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K254](bugs/K254-undo-took-back-what-was-told.md): an undo took back rows that others had been told of, and a file's mode.
 - [K255](bugs/K255-restore-overwrote-shared-memory.md): a restore overwrote a segment of shared memory that was still there.
 - [K256](bugs/K256-number-in-a-cleanup.md): a small number in a cleanup stopped an actor's pickles.
-- [K270](bugs/K270-pending-future-in-a-pickle.md): a pending `ref.future()` in a pickle was never completed. **Still open, in whole or in part.**
+- [K270](bugs/K270-pending-future-in-a-pickle.md): a pending `ref.future()` in a pickle was never completed.
 - [K285](bugs/K285-futures-were-pickled-unasked.md): pending futures were pickled though the actor had left them out.
 - [K291](bugs/K291-image-forgets-affinity.md): an image lost its actor's affinity, niceness, scheduling policy and group.
 - [K310](bugs/K310-second-death-removed-a-segment.md): an actor's second death removed its segment of shared memory.

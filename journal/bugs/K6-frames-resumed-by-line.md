@@ -16,8 +16,11 @@
 or to one that goes on alike, as a `while`'s does (`_worker/overlap/frames.py`). Otherwise there is no pickle just then. Of some 3,000 resumable calls in the standard library's functions with a `while` or a `finally`,
 that refuses 97 on Python 3.11, all in a `finally`. The test is `pickled_thread_is_resumed_elsewhere.py`.
 
-**Still open.** Such an actor's line is still begun anew, so it may wait for another object (`checkpoints/pickled_task_waits_on_another_object.py`), and a task loses its context.
+**What stayed open.** Such an actor's line is still begun anew, so it may wait for another object (`checkpoints/pickled_task_waits_on_another_object.py`), and a task loses its context.
 Nothing has been tried for the context.
 
 **A failed attempt.** No frame was saved if its line read an attribute or an item. That made the program right. But it refuses the usual `self.queue.get()` too, so few actors with a thread would have a pickle,
 and an actor with a GPU has nothing else. `tests/recovery/test_threads.py` then stalled: 8 of its 29 tests had passed after a minute, in which nearly all do otherwise.
+
+**Fix.** The object that the line would call is worked out again at each pickle, and compared with the one that it waits for (`_worker/overlap/awaited.py`). Only if they differ is there no pickle just then. So `self.queue.get()` is still saved.
+A task's context variables are still lost, as [all that a pickle does not hold](K4-pickle-is-trusted.md) is.

@@ -15,8 +15,14 @@
 **At an actor's birth.** Every actor's globals were still measured by a pickle, which ran their hooks. And a look through each library's globals made `import Box2D` raise. Now an actor that has images is
 measured only if it turns to pickles, which then copy its large globals, and that look cannot fail an import. The tests are `birth_runs_hooks_of_globals.py` and `import_fails_in_an_actor.py`.
 
-**Still open.** An actor that [has pickles](K4-pickle-is-trusted.md#still-open) can still meet this in the hooks that are run and in the trial's fork.
+**What stayed open.** An actor that [has pickles](K4-pickle-is-trusted.md#still-open) can still meet this in the hooks that are run and in the trial's fork.
 `checkpoints/pickle_harms_live_object.py` shows it.
 
 **A failed attempt.** An object of pure Python was saved as its attributes without its hooks being asked at all. That made the program right. But only the hooks say that an object is to be looked up and not copied:
 a library's single `Unit` came back as a second one, and `is` gave a wrong answer with nothing said. One test in `tests/recovery/test_trust.py` failed too. To ask the hooks in a fork has not been tried.
+
+**Second fix.** The hooks of a class of pure Python were asked once, only to learn that they make a new instance. That is now asked in a fork whose descriptors all lead nowhere, and which ends if it tries to change a file (`are_hooks_needless`).
+It has two seconds. With any other answer, or none, they are asked in the actor as before.
+
+**Still open.** Hooks whose answer is needed are run on the living object: those that name a function to make it, those of a native class, and the actor's own. `checkpoints/reducer_harms_live_object.py` shows it.
+To put the attributes back afterwards was rejected: a hook that flushes a buffer, or closes a file, would then be undone by half.

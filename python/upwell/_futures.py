@@ -68,6 +68,18 @@ def _unpickle_source(*parts: Any) -> _Source:
 
 
 _unpickled: list[_Source] | None = None
+_pending: weakref.WeakKeyDictionary[Future[Any], None] = weakref.WeakKeyDictionary()
+
+
+def with_callbacks() -> list[Future[Any]]:
+    """The pending futures that will do something, whether or not anybody has kept them."""
+    futures: list[Any] = [reference() for reference in _pending.keyrefs()]
+    return [it for it in futures if it and not it.done() and not all(map(_is_asyncios, it._done_callbacks))]
+
+
+def _is_asyncios(callback: object) -> bool:
+    """It only wakes a coroutine, which has ended or else keeps its actor from being pickled."""
+    return getattr(callback, "__module__", None) == "asyncio.futures"
 
 
 @contextlib.contextmanager
@@ -81,7 +93,7 @@ def resuming() -> Iterator[None]:
     finally:
         _unpickled = None
     for future, convert, ref in (source.parts for source in sources):
-        future._condition = SureCondition()
+        future._condition, _pending[future] = SureCondition(), None
         _resolver_of(attached().session).expect(ref, functools.partial(_settle, future, convert, ref))
 
 
@@ -119,6 +131,8 @@ class _Resolver:
         future: Future[T] = Future()
         future._condition = SureCondition()
         vars(future)["upwell_source"] = _Source(future, convert, ref)
+        if process.actor:
+            _pending[future] = None
         settle: Callable[[Any], None] = functools.partial(_settle, future, convert, ref)
         # An actor whose calls overlap records the order of its turns instead.
         if not (process.actor and process.actor.overlap) and (branch := Recorder.start_branch(_FUTURE, False)):
@@ -189,6 +203,7 @@ def _settle(future: Future[T], convert: Callable[[Incoming], T], ref: ObjectRef[
     except BaseException:  # A future catches only an `Exception` of its callbacks, and others still need this thread.
         logging.getLogger("concurrent.futures").exception("exception calling callback for %r", future)
     vars(future).pop("upwell_source", None)
+    _pending.pop(future, None)
 
 
 class _Sequence:

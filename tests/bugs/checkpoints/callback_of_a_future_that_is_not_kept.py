@@ -1,5 +1,4 @@
-# Bug K270: open.
-# Symptom: "got ('batch', []), expected"
+# Bug K270: fixed.
 """An actor was pickled while a `ref.future()` that it had not kept was pending. Its callback is never called."""
 
 from harness import *

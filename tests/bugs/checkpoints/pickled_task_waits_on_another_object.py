@@ -1,5 +1,4 @@
-# Bug K6: open.
-# Symptom: "got [], expected"
+# Bug K6: fixed.
 """In an actor that has pickles, a task awaits `self.round.wait()`, and `self.round` is then replaced. A recovered task
 evaluates its line again, and so waits for the new event. It should wake when its own is set."""
 

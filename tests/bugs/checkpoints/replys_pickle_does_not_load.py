@@ -1,5 +1,4 @@
-# Bug K3: open.
-# Symptom: "got ActorDiedError, expected"
+# Bug K3: fixed.
 """A library's record loads only once it has been filled in. A reply's pickle holds an empty one, and the actor dies for
 good. It should come back with its records."""
 

@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator
 from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
-from upwell import _environments
+from upwell import _environments, _futures
 from upwell._native import ObjectRef, adopt, digest
 from upwell._worker import gpus
 from upwell._worker.checkpoints import (
@@ -140,7 +140,9 @@ class Checkpointer:
             patches = ambient.patched(self._dependencies.patches)
             has_hooks = bool(self._knowledge.rebuilt) or instances.has_hooks(self._knowledge.actor_class)
             changed = self._ambient.settings(with_callbacks=not self._saves_itself, with_cleanups=not has_hooks)
-            settings = changed, patches
+            # An actor that restores itself asks for its futures again, if it wants them.
+            futures = [] if has_hooks or self._saves_itself else _futures.with_callbacks()
+            settings = changed, patches, futures
             self._knowledge.may_hold_descriptors = self._dependencies.opens_descriptors
             self._knowledge.may_resize_arrays = self._dependencies.resizes
             try:
@@ -159,6 +161,8 @@ class Checkpointer:
         for kind in pickler.hooked.keys() - self._tried:
             trust.try_round_trip(pickler.hooked[kind], self._copy, ())
             self._tried.add(kind)
+        if pickler.unsure:
+            trust.try_round_trip(pickler.unsure, self._copy, (), "object of a class that pickles itself")
 
         met_sets = [it for it in spotted if type(it) in (set, frozenset) and not self._path_of(it)] + pickler.sets
         tag, pieces, buffers, refs = self._finish(pickler, (sets.layouts_of(met_sets), pickler.outside))
@@ -291,7 +295,7 @@ class Checkpointer:
         self._variables.measure_new()
         unpickler = StateUnpickler(stream, buffers, self._definitions)
         with sets.hashing_early([scopes.follow(path, self._definitions) for path in hashing]) as too_early:
-            (state, variables, (settings, patches)), (layouts, outside) = unpickler.load(), unpickler.load()
+            (state, variables, (settings, patches, *_)), (layouts, outside) = unpickler.load(), unpickler.load()
         if too_early:
             sets.rehash(unpickler.memo.copy().values())
         self._variables.restore(Saved(*variables), self._definitions)

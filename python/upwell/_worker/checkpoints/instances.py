@@ -32,6 +32,9 @@ _LOSSY_HOOKS = "EzPickle.__getstate__", "Optimizer.__getstate__"
 """Of libraries that are otherwise known. Gymnasium's keeps only a constructor's arguments."""
 _NEW = copyreg.__newobj__, copyreg.__newobj_ex__  # type: ignore[attr-defined]
 
+is_trial = False
+"""This is a fork that tries whether a pickle loads."""
+
 
 class Way(enum.Enum):
     STOCK = enum.auto()
@@ -197,9 +200,26 @@ def reduce_by_hooks(obj: Any, reduced: Any, rebuilt: Collection[str]) -> Any:
         return reduced
     make, arguments, state, items, pairs, set_state = reduced
     rest = {name: value for name, value in left_out(obj, reduced).items() if name not in rebuilt}
-    is_whole = not rebuilt and _base_of(obj) is object
+    is_whole = loads_without_hooks(obj, rebuilt)
+    if is_whole and has_unknown_hooks(type(obj)) and not is_sure_to_load(reduced):
+        make, arguments = _make_or_blank, (type(obj), make, arguments)
     whole = attributes_of(obj) if is_whole and hasattr(type(obj), "__setstate__") else None
     return make, arguments, (state, set_state, rest, whole), items, pairs, _set_state
+
+
+def _make_or_blank(kind: Any, make: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+    """Hooks that have loaded one instance may refuse another's values. All of its attributes are set after this."""
+    try:
+        return make(*arguments)
+    except Exception:
+        if is_trial:
+            raise
+        return _blank(kind, ())
+
+
+def loads_without_hooks(obj: Any, rebuilt: Collection[str]) -> bool:
+    """If they fail."""
+    return not rebuilt and _base_of(obj) is object
 
 
 def may_drop_attributes(kind: Any) -> bool:

@@ -69,6 +69,8 @@ class Knowledge:
     """The attributes that cannot be saved, and for which their class's hooks are trusted."""
     passed_over: set[type] = dataclasses.field(default_factory=set)
     """The classes whose hooks have been asked, and have neither refused nor had anything to add."""
+    asked: set[type] = dataclasses.field(default_factory=set)
+    """Those whose hooks have been asked in a fork."""
     names: Collection[str] = ()
     """All that are in the actor's code."""
     may_hold_descriptors: bool = False
@@ -112,6 +114,8 @@ class StatePickler(Pickler):
         """The last instance of each class whose hooks may leave out what cannot be saved."""
         self.hooked: dict[Any, Any] = {}
         """And of each whose hooks must load it, and each class that a metaclass must make again."""
+        self.unsure: list[Any] = []
+        """Each native object that only its class's hooks can load. Those may do so for some values alone."""
         self._knowledge, self._shared = knowledge, shared
         self._cells: dict[int, CellType] = collections.defaultdict(CellType)
         self._elsewhere = randomness.names()
@@ -207,6 +211,10 @@ class StatePickler(Pickler):
         # The hooks of the actor's own class can only have been written for its checkpoints.
         prefers_hooks = kind in known.rebuilt or (has_hooks and kind is known.actor_class)
         may_pass_over = instances.way_for(kind) is Way.ATTRIBUTES and not prefers_hooks
+        if may_pass_over and has_hooks and kind not in known.asked:
+            known.asked.add(kind)
+            if trust.are_hooks_needless(obj):
+                known.passed_over.add(kind)
         if may_pass_over and (not has_hooks or kind in known.passed_over):
             return instances.reduce_by_attributes(obj)
         reduced = instances.ask_hooks(obj)
@@ -218,6 +226,8 @@ class StatePickler(Pickler):
                 return instances.reduce_by_attributes(obj)
         if instances.has_unknown_hooks(kind) and not (kind is known.actor_class and instances.is_sure_to_load(reduced)):
             self.hooked[kind] = obj
+            if kind not in known.rebuilt and not instances.loads_without_hooks(obj, ()):
+                self.unsure.append(obj)
         return instances.reduce_by_hooks(obj, reduced, known.rebuilt.get(kind, ()))
 
     def _reduce_definition(self, definition: Any) -> Any:

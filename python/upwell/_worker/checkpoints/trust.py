@@ -9,17 +9,19 @@ import signal
 import sys
 import warnings
 from collections.abc import Callable, Collection, Iterator
-from typing import Any, NoReturn
+from typing import Any
 
 from upwell._process import process
 from upwell._worker.checkpoints import instances, origins, segments
 from upwell._worker.inputs import descriptors
 
-_TRIAL_LIMIT_S = 60
+_TRIAL_LIMIT_S, _QUESTION_LIMIT_S = 60, 2
+_ALL_IS_WELL = "\n"
 _CONNECTIONS = frozenset({"socket", "ssl", "http", "sqlite3", "concurrent", "threading", "urllib3", "httpx", "grpc"})
 """Packages whose objects lead to state that is elsewhere, so that a new one is as good as the old."""
 _HANDLE_NAME = re.compile(r"(^|_)(fd|fileno|descriptor|pid)$")
 _DESTRUCTIVE_EVENTS = frozenset({"os.remove", "os.rmdir", "os.rename", "os.truncate", "shutil.rmtree"})
+_OUTGOING_EVENTS = "socket.", "subprocess.", "os.system", "os.kill", "os.mkdir", "os.posix_spawn"
 
 
 def is_handle(name: str, value: Any) -> bool:
@@ -69,45 +71,69 @@ def _is_connection(value: Any) -> bool:
     return package in _CONNECTIONS
 
 
-def try_round_trip(obj: Any, copy: Callable[[Any], Any], needed: Collection[str]) -> None:
-    """Raises unless a copy loads, and has these attributes.
-
-    That is tried in a fork, where neither the hooks nor the copy's `__del__` can harm the actor.
-    """
+def try_round_trip(obj: Any, copy: Callable[[Any], Any], needed: Collection[str], name: str = "") -> None:
+    """Raises unless a copy loads, and has these attributes."""
     cuda = getattr(sys.modules.get("torch"), "cuda", None)
     if cuda and cuda.is_initialized():  # A fork cannot use it.
         return
+
+    def complain(_pipe: int) -> str:
+        sys.addaudithook(_spare_files)
+        segments.is_trial = instances.is_trial = True
+        try:
+            loaded = instances.attributes_of(copy(obj))
+        except BaseException as error:
+            return f"does not load: {error!r}"
+        lost = [it for it in needed if type(loaded.get(it)) is not type(instances.attributes_of(obj)[it])]
+        return f"comes back without its {lost[-1]}" if lost else _ALL_IS_WELL
+
+    if (complaint := _in_fork(complain, _TRIAL_LIMIT_S)) != _ALL_IS_WELL:
+        name = name or (obj.__name__ if isinstance(obj, type) else type(obj).__name__)
+        raise pickle.PicklingError(f"a pickled {name} {complaint or 'crashes or hangs as it is loaded'}")
+
+
+def are_hooks_needless(obj: Any) -> bool:
+    """Whether its hooks are sure to make a new instance, and to leave out no handle. Its attributes then do as well.
+
+    They are asked where they can change neither this object nor any file.
+    """
+
+    def ask(pipe: int) -> str:
+        nowhere = os.open(os.devnull, os.O_RDWR)
+        sys.addaudithook(_forbid_changes)
+        for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {pipe}:
+            os.dup2(nowhere, descriptor)
+        reduced = instances.ask_hooks(obj)
+        has_handle = any(is_handle(*attribute) for attribute in instances.left_out(obj, reduced).items())
+        return _ALL_IS_WELL if instances.makes_a_new_instance(obj, reduced) and not has_handle else ""
+
+    return _in_fork(ask, _QUESTION_LIMIT_S) == _ALL_IS_WELL
+
+
+def _in_fork(work: Callable[[int], str], limit_s: int) -> str:
+    """There neither a hook nor a copy's `__del__` can harm the actor. The answer is empty if it fails or hangs."""
     reading, writing = os.pipe()
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # Of forking beside threads. The alarm ends a child that they leave stuck.
         child = os.fork()
     if child == 0:
-        _report(writing, obj, copy, needed)
+        try:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(limit_s)
+            process.attachment = (None,)  # type: ignore[assignment]  # Or a hook that used the API would start a cluster.
+            os.write(writing, work(writing).encode(errors="replace"))
+        finally:
+            os._exit(0)
     os.close(writing)
-    complaint = os.read(reading, 4096).decode(errors="replace")
+    answer = os.read(reading, 4096).decode(errors="replace")
     os.close(reading)
     os.waitpid(child, 0)
-    if complaint != "\n":
-        name = obj.__name__ if isinstance(obj, type) else type(obj).__name__
-        raise pickle.PicklingError(f"a pickled {name} {complaint or 'crashes or hangs as it is loaded'}")
+    return answer
 
 
-def _report(pipe: int, obj: Any, copy: Callable[[Any], Any], needed: Collection[str]) -> NoReturn:
-    complaint = "\n"
-    try:
-        signal.signal(signal.SIGALRM, signal.SIG_DFL)
-        signal.alarm(_TRIAL_LIMIT_S)
-        process.attachment = (None,)  # type: ignore[assignment]  # Or a hook that used the API would start a cluster.
-        sys.addaudithook(_spare_files)
-        segments.is_trial = True
-        loaded = copy(obj)
-        for name in needed:
-            if type(instances.attributes_of(loaded).get(name)) is not type(instances.attributes_of(obj)[name]):
-                complaint = f"comes back without its {name}"
-    except BaseException as error:
-        complaint = f"does not load: {error!r}"
-    finally:
-        os.write(pipe, complaint.encode())
+def _forbid_changes(event: str, arguments: tuple[Any, ...]) -> None:
+    is_write = event == "open" and arguments[2] & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC)
+    if is_write or event in _DESTRUCTIVE_EVENTS or event.startswith(_OUTGOING_EVENTS):
         os._exit(0)
 
 

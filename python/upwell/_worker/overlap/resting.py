@@ -16,7 +16,7 @@ from concurrent.futures import thread as executors
 from types import FrameType, SimpleNamespace
 from typing import Any, NamedTuple
 
-from upwell._worker.overlap import frames
+from upwell._worker.overlap import awaited, frames
 from upwell._worker.overlap.frames import Frame, NotAtRestError
 from upwell._worker.overlap.origins import Origin, origins
 from upwell._worker.overlap.positions import locals_of, may_keep_its_locals
@@ -131,7 +131,10 @@ def _frames_of(strand: Strand, tops: dict[int, FrameType]) -> list[Frame]:
     is_called_directly = bool(own) and stack[places[-1] + 1].f_code.co_name in ("run", "run_in_turns")
     if is_standard or not is_called_directly or len(own) != len(places) or not _can_wait_again(strand, own[0]):
         raise NotAtRestError(f"{strand.label} waits where it cannot be resumed")
-    return [Frame.of(frame) for frame in reversed(own)]
+    saved = [Frame.of(frame) for frame in reversed(own)]
+    if isinstance(strand.request, FrameType):
+        awaited.check_waits_again_for(own[0], saved[-1].line, locals_of(strand.request)["self"])
+    return saved
 
 
 def _can_wait_again(strand: Strand, caller: FrameType) -> bool:

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from upwell._process import process
 from upwell._worker.checkpoints.pickling import first_reducers
-from upwell._worker.overlap import frames
+from upwell._worker.overlap import awaited, frames
 from upwell._worker.overlap.eventloop import Acting, Future, Loop, Task
 from upwell._worker.overlap.frames import Frame, NotAtRestError
 from upwell._worker.overlap.origins import Origin, origins
@@ -48,6 +48,8 @@ class RestingTask(NamedTuple):
         timer = timers.pop(id(task._fut_waiter), None)
         callbacks = [callback for callback, _ in task._callbacks or ()]
         saved = [Frame.of(frame) for frame in own]
+        if wait and wait.f_code is not asyncio.tasks.sleep.__code__:
+            awaited.check_waits_again_for(own[-1], saved[-1].line, locals_of(wait)["self"])
         return RestingTask(task, task.get_name(), _function_of(outermost), saved, timer and timer.when(), callbacks)
 
     def restart(self, loop: Loop) -> None:
