@@ -741,7 +741,10 @@ class Gate:
         """From the next output on, each waits for a cut."""
 
     def open(self) -> None:
-        """Gives up any cut that has been taken, and lets all outputs out without one until `arm`."""
+        """Lets all outputs out without a cut until `arm`."""
+
+    def give_up(self) -> None:
+        """On the cut that has been taken, if any. Its outputs go on waiting."""
 
     def exempt_thread(self) -> None:
         """For one that sees an image to the node, which outputs may be waiting for."""
@@ -756,7 +759,7 @@ class Gate:
         """Whether the process has nothing left to replay, as far as it knows."""
 
     def cut(self, capture: Callable[..., Any], args: tuple[Any, ...], options: dict[str, Any], changes: int) -> Any:
-        """Calls `capture`, which must be native, while no other thread can use the session. `send` or `open` follows.
+        """Calls `capture`, which must be native, while no other thread can use the session. `send` or `give_up` follows.
 
         It adds the session's own to the `options`. If that returns `Resumed`, the session has been taken over by the
         handover at the front of its note. None if there can be no cut just now, or there have been more `changes`.

@@ -158,7 +158,7 @@ impl Holdings {
 
     #[getter]
     fn ranges(&self) -> Vec<(usize, usize)> {
-        self.0.ranges.clone()
+        self.0.ranges()
     }
 
     fn refs(&self) -> Vec<ObjectRef> {

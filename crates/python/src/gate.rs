@@ -2,10 +2,12 @@
 
 use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 
+use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{ffi, intern, prelude::*};
 use upwell_client as client;
+use upwell_protocol::{BlobId, Set};
 
 use crate::host::OrRaise;
 use crate::images::Resumed;
@@ -16,7 +18,9 @@ use crate::session::Session;
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Gate {
     session: Py<Session>,
-    sealed: parking_lot::Mutex<Option<client::Sealed>>,
+    sealed: Mutex<Option<client::Sealed>>,
+    /// Those that the last cut has. A blob never changes, so the next need not read them again.
+    loans: Mutex<Set<(BlobId, (usize, usize))>>,
 }
 
 impl Gate {
@@ -48,7 +52,7 @@ impl Drop for NoCollections {
 impl Gate {
     #[new]
     fn new(session: Py<Session>) -> Self {
-        Gate { session, sealed: None.into() }
+        Gate { session, sealed: None.into(), loans: Mutex::default() }
     }
 
     fn arm(&self) -> PyResult<()> {
@@ -56,8 +60,12 @@ impl Gate {
     }
 
     fn open(&self) -> PyResult<()> {
+        self.client().open().or_raise()
+    }
+
+    fn give_up(&self) -> PyResult<()> {
         let sealed = self.sealed.lock().take();
-        sealed.map_or_else(|| self.client().open(), |sealed| self.client().give_up(sealed)).or_raise()
+        sealed.map_or(Ok(()), |sealed| self.client().give_up(sealed)).or_raise()
     }
 
     #[getter]
@@ -98,7 +106,11 @@ impl Gate {
         let capture = || {
             let left = options.as_any().get_item(intern!(py, "leave_fds"))?;
             left.call_method1(intern!(py, "extend"), (&frozen.holdings().descriptors,))?;
-            options.set_item(intern!(py, "copy_ranges"), &frozen.holdings().ranges)?;
+            options.set_item(intern!(py, "copy_ranges"), frozen.holdings().ranges())?;
+            let earlier = self.loans.lock();
+            let unchanged = frozen.holdings().loans.iter().filter(|it| earlier.contains(it)).map(|(_, range)| *range);
+            options.set_item(intern!(py, "unchanged_ranges"), Vec::from_iter(unchanged))?;
+            drop(earlier);
             capture.call(args, Some(options))
         };
         let outcome = capture();
@@ -111,6 +123,7 @@ impl Gate {
             // SAFETY: the restore has just opened them for this process, and nothing else knows their numbers.
             let descriptors = descriptors.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor) });
             let note: Vec<u8> = resumed.getattr(intern!(py, "note"))?.extract()?;
+            self.loans.lock().clear();
             frozen.resume(&note, descriptors).or_raise()
         };
         if let Err(error) = take_over() {
@@ -125,6 +138,7 @@ impl Gate {
     fn send(&self, link: &Bound<PyAny>, is_base: bool) -> PyResult<bool> {
         let source = Source::new(None, link)?;
         let sealed = self.sealed.lock().take().ok_or_else(|| PyRuntimeError::new_err("no cut has been taken"))?;
+        *self.loans.lock() = sealed.holdings.loans.iter().copied().collect();
         self.client().send(&self.session.get().host(link.py()), sealed, &source.outgoing(), is_base).or_raise()
     }
 

@@ -73,6 +73,8 @@ pub(crate) struct Gate {
     has_chain: bool,
     /// Each that the chain holds, unless it is behind.
     holds: Option<BTreeSet<ObjectId>>,
+    /// Otherwise those are what it was to hold after a cut that was given up.
+    are_holds_sent: bool,
     /// What is asked now is for the sake of a checkpoint, which outputs may be waiting for. So it is not held.
     is_bypassed: bool,
 }
@@ -288,7 +290,8 @@ impl<I: RecordedInputs> Session<I> {
         if may_have_more {
             refs.extend(gate.holds.iter().flatten().copied().chain(gate.held.iter().flat_map(|(it, _)| made_by(it))));
         }
-        let earlier = gate.holds.as_ref().filter(|earlier| gate.has_chain && earlier.is_subset(&refs));
+        let earlier =
+            gate.holds.as_ref().filter(|earlier| gate.has_chain && gate.are_holds_sent && earlier.is_subset(&refs));
         let holds = refs.iter().copied().filter(|id| earlier.is_none_or(|earlier| !earlier.contains(id))).collect();
         let has_all_holds = earlier.is_none();
         gate.holds = Some(refs);
@@ -305,14 +308,14 @@ impl<I: RecordedInputs> Session<I> {
         let count = gate.sealed.expect("it was sealed");
         let cut = Cut { requests: count as u32, state, is_base, holds, has_all_holds, begun };
         gate.release(Some((Op::Cut(cut.into()), blobs)), count);
-        gate.awaits_verdict = true;
+        (gate.awaits_verdict, gate.are_holds_sent) = (true, true);
         gate.unseal();
     }
 
-    /// The process could not be cut. This opens the gate.
+    /// The process could not be cut. The outputs go on waiting, for another try or for [`Session::open_gate`].
     pub fn give_up_cut(&mut self, _: Seal) {
         self.sort_outputs();
-        self.gate.opens_to = Some(Position::Open);
+        (self.gate.is_due, self.gate.are_holds_sent) = (true, false);
         self.gate.unseal();
     }
 

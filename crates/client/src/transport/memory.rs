@@ -93,11 +93,11 @@ impl Memory {
         open.chain(returns.iter().copied()).collect()
     }
 
-    /// Keeps what is on loan now until [`Memory::unpin`]. Returns the address and the length of each.
-    pub fn pin(&self) -> Vec<(usize, usize)> {
+    /// Keeps what is on loan now until [`Memory::unpin`]. Returns each with its address and its length.
+    pub fn pin(&self) -> Vec<(BlobId, (usize, usize))> {
         let Loans { open, pinned, .. } = &mut *self.loans.lock();
         pinned.extend(open.keys().map(|(blob, _)| *blob));
-        open.keys().map(|(_, range)| (self.map.as_ptr().addr() + range.start, range.len())).collect()
+        open.keys().map(|(blob, range)| (*blob, (self.map.as_ptr().addr() + range.start, range.len()))).collect()
     }
 
     pub fn unpin(&self) {

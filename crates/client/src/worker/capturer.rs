@@ -30,8 +30,14 @@ pub struct Holdings {
     /// They are to be left out.
     pub descriptors: Vec<RawFd>,
     /// The parts of the node's memory that are on loan, by address and length. They are to be saved.
-    pub ranges: Vec<(usize, usize)>,
+    pub loans: Vec<(BlobId, (usize, usize))>,
     memory: Arc<Memory>,
+}
+
+impl Holdings {
+    pub fn ranges(&self) -> Vec<(usize, usize)> {
+        self.loans.iter().map(|(_, range)| *range).collect()
+    }
 }
 
 impl Drop for Holdings {
@@ -169,7 +175,7 @@ impl Capturer<'_> {
         descriptors.extend(state.former_memories.iter().filter_map(|it| it.upgrade()).flat_map(|it| it.descriptors()));
         let (connection, memory) = local(state);
         descriptors.extend(connection.descriptors());
-        Holdings { refs: self.0.lease.all_refs(), descriptors, ranges: memory.pin(), memory }
+        Holdings { refs: self.0.lease.all_refs(), descriptors, loans: memory.pin(), memory }
     }
 
     /// Before an image is restored, by a worker that has no step. Returns what [`Capturer::take_over`] is to be given.

@@ -138,8 +138,10 @@ impl<'a> Gate<'a> {
     /// Returns whether the node keeps it. The outputs leave either way.
     pub fn send(self, host: &impl Host, sealed: Sealed, link: &Outgoing, is_base: bool) -> Result<bool, Error> {
         let (author, mut blobs) = (&self.0.author, Vec::new());
-        let value = author.stage(host, link, Digest::default, &mut blobs);
-        let Ok(value) = value else { return self.give_up(sealed).map(|()| false) };
+        let value = match author.stage(host, link, Digest::default, &mut blobs) {
+            Ok(value) => value,
+            Err(error) => return self.give_up(sealed).and(Err(error)),
+        };
         let (copy, mut state) = (value.body.clone(), author.exchange.open()?);
         state.session.send_cut(sealed.seal, value, is_base, blobs);
         state.carry_out();

@@ -20,14 +20,14 @@ from collections.abc import Callable, Collection
 from typing import TYPE_CHECKING, Any
 
 from upwell import _native
-from upwell._native import Gate, Noise, Performer, Resumed, SessionLost
+from upwell._native import Cutter, Gate, Noise, Performer, Resumed, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, outside
 from upwell._worker.snapshots import memory, restoring, signals, substitutes
 from upwell._worker.snapshots.headers import STORE_MAPPINGS, gauges, header_of, standard_streams
-from upwell._worker.snapshots.writing import CHAIN_TAG, Declined
+from upwell._worker.snapshots.writing import CHAIN_TAG, Declined, Header
 
 if TYPE_CHECKING:
     from upwell._native import Session
@@ -37,11 +37,20 @@ IS_ON = os.environ.get("UPWELL_CUTS") == "on"
 """Cuts recover actors whose threads race. They are off while each is a whole image, which takes about 100 ms. Turn them
 on once there are deltas. See `journal/state-with-outputs.md`."""
 
+_RETRIES = 8
+"""Outputs wait for so many, since most of what is in the way is gone in a moment."""
 _FAILING_SHARE = 0.05
 """Of the time, which may go on cuts that fail."""
 _LEAST_REST_S, _MAX_REST_S = 0.002, 10.0
+_LEAST_CHAIN_BYTES = 16 << 20
+_MAX_LINKS = 4000
+"""A chain gets a new base once it is as large as that, or so long that it takes a second to restore."""
 _RUNNERS = "branches", "completions", "processes", "wakeups", "parallel", "pools"
 """These stand-ins are beneath the user's code, and not in the middle of a change."""
+
+
+class _LeftToHistory(Declined):
+    """To try again at once would be in vain."""
 
 
 class Cuts:
@@ -51,13 +60,17 @@ class Cuts:
         self.ident = 0
         """Of the thread that takes them, once there is one."""
         self.count = 0
-        self.last_refusal = ""
         self._session, self._obstacle, self._at_rest = session, obstacle, at_rest
         self._lock = _thread.allocate_lock()
         """Held for a cut, and for as long as an ordinary image is under way."""
         self._is_paused = False
         self._streams = standard_streams()
         self._subject = ""
+        self._cutter = Cutter()
+        self._base_bytes = self._links = 0
+        self._requirements = b""
+        self._header: Header | None = None
+        """The last that was sent. A delta has one only if that has changed."""
         self._changes = 0
         """How many there had been when no thread was last found in the middle of one."""
 
@@ -95,38 +108,65 @@ class Cuts:
                 has_chain = self.gate.await_need()
                 with self._lock:
                     began_s = time.monotonic()
-                    failures = 0 if self._try_cut(has_chain) else failures + 1
-                if failures:
+                    refusal = self._try_cut(has_chain)
+                failures = failures + 1 if refusal else 0
+                if refusal and failures <= _RETRIES and not isinstance(refusal, _LeftToHistory):
+                    time.sleep(_LEAST_REST_S * failures)
+                elif refusal:
+                    _note("opened")
+                    self.gate.open()
                     time.sleep(min((time.monotonic() - began_s) / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
                     self.gate.arm()
 
-    def _try_cut(self, has_chain: bool) -> bool:
-        """Returns whether the chain is current. If not, the gate is open."""
+    def _try_cut(self, has_chain: bool) -> Exception | None:
         try:
             self._cut(has_chain)
-            return True
+            return None
         except SessionLost:
             raise
         except Exception as reason:
-            self.last_refusal = str(reason)
             _note(f"refused {reason!r}")
-            self.gate.open()
-            return False
+            self.gate.give_up()
+            return reason.with_traceback(None)
 
     def _cut(self, has_chain: bool) -> None:
         changes = self.gate.changes
         if obstacle := self._obstacle():
-            raise Declined(obstacle)
+            raise _LeftToHistory(obstacle)
         if not self.gate.may_cut():
-            raise Declined("it is being replayed")
+            raise _LeftToHistory("it is being replayed")
         if changes != self._changes and _is_any_thread_in_change():
-            raise Declined("it is in the middle of a change to the outside")
+            raise _LeftToHistory("it is in the middle of a change to the outside")
         if "numexpr" in sys.modules:
-            raise Declined("numexpr would take a restored process for a fork")
+            raise _LeftToHistory("numexpr would take a restored process for a fork")
         self._changes = changes
-        if not memory.has_room_for_image(0):
-            raise Declined("its machine has too little free memory for an image of it")
         header = header_of(self._subject, [], substitutes.wanted({}, []), lists_made=True)
+        is_long = self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES) or self._links > _MAX_LINKS
+        if has_chain and self._cutter.has_base and not is_long:
+            self._send_delta(header, changes)
+        else:
+            self._send_base(header, changes)
+        self.count += 1
+
+    def _send_delta(self, header: Header, changes: int) -> None:
+        delta = self._stop_and(self._cutter.cut, (), changes)
+        if delta is None:
+            return
+        try:
+            if delta.has_new_needs:
+                self._requirements = self._cutter.requirements or b""
+                _native.keep_spare_libraries(self._requirements)
+            with memoryview(self._cutter) as view:
+                self._send(header, view, is_base=False)
+        except Exception:
+            self._cutter.end()  # The next would rest on this one.
+            raise
+        _note(f"delta {delta.size} {delta.pause_s:.4f}")
+
+    def _send_base(self, header: Header, changes: int) -> None:
+        if not memory.has_room_for_image(0):
+            raise _LeftToHistory("its machine has too little free memory for an image of it")
+        self._cutter.end()
         with contextlib.ExitStack() as stack:
             stack.callback(os.close, file := os.memfd_create("snapshot"))
             writer = self._stop_and(_native.capture_image, (file,), changes)
@@ -134,14 +174,19 @@ class Cuts:
                 stack.pop_all()
                 return
             written = writer.wait()
-            image = stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ))
-            made.sync(made.unsynced())
-            stream = pickle.dumps(header._replace(requirements=written.requirements))
-            link: Any = CHAIN_TAG, [stream], [image], []
-            if not self.gate.send(link, is_base=True):
-                raise Declined("its node has not kept the last one")
-        self.count += 1
+            self._requirements, self._base_bytes, self._links = written.requirements, written.size, 0
+            self._send(header, stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ)), is_base=True)
+        self._cutter.begin([written.index])
+        _native.keep_spare_libraries(written.requirements)
         _note("base")
+
+    def _send(self, header: Header, state: Any, *, is_base: bool) -> None:
+        made.sync(made.unsynced())  # No replay will make them again.
+        header, self._links = header._replace(requirements=self._requirements), self._links + 1
+        link: Any = CHAIN_TAG, [pickle.dumps(header) if is_base or header != self._header else b""], [state], []
+        self._header = header
+        if not self.gate.send(link, is_base=is_base):
+            raise _LeftToHistory("its node has not kept the last one")
 
     def _stop_and(self, capture: Callable[..., Any], args: tuple[Any, ...], changes: int) -> Any:
         """Returns what `capture` does, or None in a restored process."""
@@ -182,7 +227,8 @@ class Cuts:
             _native.continue_cpu_clocks(process_ns, thread_ns)
             restoring.settle_in(restoring.note_behind_handover(resumed.note), hooks)
             signals.restore_timers(timers)
-            self._streams = standard_streams()
+            self._streams, self._header = standard_streams(), None
+            self._requirements = self._cutter.requirements or b""
             _note("restored")
         except BaseException:
             traceback.print_exc(file=sys.__stderr__)

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 from upwell import _errors, _native
 from upwell._descriptors import out_of_the_way
-from upwell._native import Performer, Recorder, adopt
+from upwell._native import Gate, Performer, Recorder, adopt
 from upwell._process import Package, process
 from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks
@@ -57,7 +57,9 @@ def is_image(checkpoint: Any) -> bool:
 
 def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: Any, past: list[PastTurns]) -> NoReturn:
     tag, stream, changes, _ = checkpoint
-    header: Header = pickle.loads(stream)
+    links = Gate(session).take_deltas()
+    header: Header = pickle.loads(next((link[1] for link in reversed(links) if len(link[1])), stream))
+    deltas = [link[2][0] for link in links]
     taken: set[str] = set()
     if header.packages:
         from upwell._worker.packages import unpack_again  # Its imports are slow, and few programs need them.
@@ -83,7 +85,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             put_back = [each for path in header.outputs for each in disks.absent(path)]
             note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past], put_back, files)
             try:
-                _native.restore_image(images, _encode(note, tag, engine), descriptors, substitutes)
+                _native.restore_image(images, _encode(note, tag, engine), descriptors, substitutes, deltas)
             except _native.ImageRefused as refusal:
                 lacks = [str(refusal)]
             capturer.carry_on()
