@@ -759,7 +759,7 @@ class Gate:
         """Whether the process has nothing left to replay, as far as it knows."""
 
     def cut(self, capture: Callable[..., Any], args: tuple[Any, ...], options: dict[str, Any], changes: int) -> Any:
-        """Calls `capture`, which must be native, while no other thread can use the session. `send` or `give_up` follows.
+        """Calls `capture`, which must be native, while no other thread can use the session. Then `send` or `give_up`.
 
         It adds the session's own to the `options`. If that returns `Resumed`, the session has been taken over by the
         handover at the front of its note. None if there can be no cut just now, or there have been more `changes`.

@@ -54,7 +54,7 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Gate {
     position: Position,
     held: VecDeque<(Request, Vec<Staged>)>,
@@ -214,6 +214,16 @@ impl<I: RecordedInputs> Session<I> {
     pub fn open_gate(&mut self) {
         self.sort_outputs();
         self.gate.open(Position::Open);
+    }
+
+    /// A task is about to end, and its chain with it. The node need hear no more of that, unless an output is held.
+    pub(crate) fn end_chain(&mut self) {
+        self.sort_outputs();
+        if self.gate.is_settled() {
+            self.gate.holds = None;
+        }
+        self.gate.open(Position::Open);
+        self.gate.has_chain = false;
     }
 
     /// The outside is about to be changed by a request that is logged, and that only a replay knows how to settle.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use upwell_protocol::session::{Branch, Op, Request};
 use upwell_protocol::{BlobId, Body, Failure, Fingerprint, ObjectId, TaskId, Value};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Output {
     /// Queue this for the node, after its blobs. Without a connection drop it: the session repeats what it must.
     Request(Request, Vec<Staged>),
@@ -115,7 +115,7 @@ pub trait RecordedInputs: Default {
 }
 
 /// For programs that record nothing.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct NoInputs;
 
 impl RecordedInputs for NoInputs {}

@@ -10,7 +10,7 @@ use crate::{RecordedInputs, Session, Urgency};
 /// The oldest notices are dropped if nobody collects them.
 const NOTICE_LIMIT: usize = 1 << 16;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Notices {
     queue: VecDeque<Notice>,
     /// The keys of the saved warnings that this driver has had.

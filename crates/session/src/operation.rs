@@ -75,7 +75,7 @@ pub enum ReadError {
 }
 
 /// A request that has an answer. Its output is `None` if the deadline passes first.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Question {
     pub(crate) ticket: Ticket,
     pub(crate) deadline: Option<Time>,

@@ -21,7 +21,7 @@ pub const BATCH_HINT: &str = "This program spends most of its time waiting for e
     should its driver die.";
 
 /// The submissions since the caller last asked for room.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Stride {
     count: u64,
     size_bytes: u64,
@@ -51,7 +51,7 @@ impl Stride {
 }
 
 /// The saves that have been awaited one by one, with no read between them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct LoneSaves {
     began: Option<Time>,
     saves: u32,

@@ -19,10 +19,10 @@ const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
 const PART_PATIENCE: Duration = Duration::from_secs(1);
 
 /// As [`Op::Wait`]. Its output is the indices of at most `count` objects that are ready, in ascending order.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Wait(Waiting);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Waiting {
     Known(Vec<u32>),
     /// Only a driver keeps `objects`, to remember what it learns of them.
@@ -94,7 +94,7 @@ impl Operation for Wait {
 }
 
 /// `O` is the list of objects, owned or borrowed.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Get<O> {
     context: Context,
     objects: O,
@@ -110,7 +110,7 @@ pub enum Got {
     TimedOut,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Stage {
     New,
     /// As if none were an error.
@@ -187,7 +187,7 @@ impl<O: AsRef<[ObjectId]>> Operation for Get<O> {
 }
 
 /// Collects values from wherever they are. Its output is `None` if one is an error, and others are still to come.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Fetch {
     context: Context,
     /// For each object, its value if the node need not be asked for that.

@@ -11,7 +11,7 @@ const FRESH_FOR: Duration = Duration::from_millis(5);
 /// A shorter list costs the node little, and is always sent.
 const LEAST_OBJECTS: usize = 64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Readiness {
     ready: Set<ObjectId>,
     /// `None` once the driver may have learnt of something else that is ready.

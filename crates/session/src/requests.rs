@@ -16,7 +16,7 @@ const WINDOW_BYTES: usize = 256 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Answer {
     Values(Vec<Delivery>),
     Ready(Vec<u32>),
@@ -32,7 +32,7 @@ pub enum Answer {
 
 const REMEMBERED_REFUSALS: usize = 1 << 10;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Requests {
     /// Only a driver that can find its shard again has any use for what it has sent.
     keeps_requests: bool,
@@ -55,12 +55,14 @@ pub struct Requests {
     refusals: VecDeque<(TaskId, Failure)>,
 }
 
+#[derive(Clone)]
 struct Unsaved {
     request: Request,
     blobs: Vec<Staged>,
     size_bytes: usize,
 }
 
+#[derive(Clone)]
 struct Question {
     ticket: Ticket,
     /// The step whose submission awaits its identity.

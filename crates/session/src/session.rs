@@ -22,6 +22,7 @@ pub enum Role {
     RoamingDriver,
 }
 
+#[derive(Clone)]
 pub struct Session<I = NoInputs> {
     pub caller: CallerId,
     pub role: Role,

@@ -85,7 +85,7 @@ pub struct Made {
 }
 
 /// A submission or a put that has been sent. In a replay its true ID is still to come from the history.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Proposal {
     made: Made,
     identity: Option<Question>,
@@ -111,7 +111,7 @@ impl Operation for Proposal {
 }
 
 /// A wait for the log. It fails if what was made was refused, and that matters to the maker.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Confirmation {
     pub made: Made,
     want: Want,

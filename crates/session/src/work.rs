@@ -9,7 +9,7 @@ use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId, Time};
 
 use crate::{Context, Delivery};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Order {
     /// With one delivery for each of the spec's needs.
     Run(Run, Vec<Delivery>),
@@ -67,6 +67,7 @@ impl Step {
 }
 
 /// Tasks that wait for their turn on this worker.
+#[derive(Clone)]
 struct Bundle {
     /// The task that is running, or is about to be.
     current: TaskId,
@@ -75,7 +76,7 @@ struct Bundle {
     ends_at: Time,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Work {
     /// The driver of this whole process's program, if that runs ahead. Tasks come and go, so each has its own say.
     pub(crate) program_ahead: Option<CallerId>,

@@ -51,6 +51,9 @@ impl<I: RecordedInputs> Session<I> {
     /// Ends a step.
     pub fn finish(&mut self, now: Time, id: TaskId, finish: Finish, blobs: Vec<Staged>) {
         self.decline_if_late(now);
+        if self.is_gated() && self.work.acting_for(Some(id)).is_some_and(|step| step.is_task) {
+            self.end_chain();
+        }
         let is_unhurried_call = self.work.acting_for(Some(id)).is_some_and(|step| step.unhurried && !step.is_task);
         let may_wait = is_unhurried_call && finish.checkpoint.is_none() && self.work.queued() > 0;
         self.send(Some(id), false, Op::Finish(finish), blobs);

@@ -5,7 +5,7 @@ use std::{fmt, rc::Rc};
 use upwell_protocol::{Duration, SessionId, Time};
 
 use crate::agenda::Agenda;
-use crate::client::DriverEvent;
+use crate::client::{Copies, DriverEvent};
 use crate::cluster::{HostEvent, Network, Packet};
 use crate::oracle::Oracle;
 use crate::rng::Rng;
@@ -46,6 +46,7 @@ pub struct Context {
     pub network: Network,
     pub library: Rc<Library>,
     pub oracle: Oracle,
+    pub copies: Copies,
     pub trace: Trace,
     pub activity: Activity,
     pub tripwire: Tripwire,
@@ -69,6 +70,7 @@ impl Context {
             network: Network::new(setup),
             oracle: Oracle::new(library.clone()),
             library,
+            copies: Copies::default(),
             trace,
             activity: Activity::default(),
             tripwire: Tripwire::default(),

@@ -45,8 +45,16 @@ pub fn run_in_memory(seed: u64, trace: impl Into<Trace>) -> Report {
 
 /// The same, and most programs run ahead of the log. Each kind of run above has its turn.
 pub fn run_ahead(seed: u64, trace: impl Into<Trace>) -> Report {
-    let mut setup = Setup { ahead_percent: 80, ..Setup::draw(seed) };
-    let draw_nemesis = match seed % 8 {
+    run_against_any(Setup { ahead_percent: 80, ..Setup::draw(seed) }, trace.into())
+}
+
+/// The same, and most workers send a cut with each batch of their outputs.
+pub fn run_with_cuts(seed: u64, trace: impl Into<Trace>) -> Report {
+    run_against_any(Setup { cut_percent: 70, ..Setup::draw(seed) }, trace.into())
+}
+
+fn run_against_any(mut setup: Setup, trace: Trace) -> Report {
+    let draw_nemesis = match setup.seed % 8 {
         0 | 1 => Nemesis::draw_dense,
         2 => Nemesis::draw_panics,
         3 => {
@@ -55,7 +63,7 @@ pub fn run_ahead(seed: u64, trace: impl Into<Trace>) -> Report {
         }
         _ => Nemesis::draw,
     };
-    run_against(draw_nemesis, setup, trace.into())
+    run_against(draw_nemesis, setup, trace)
 }
 
 fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) -> Report {
@@ -66,6 +74,7 @@ fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) 
     if setup.ahead_percent > 0 {
         workload.add_scenes_for_running_ahead(seed, nodes);
     }
+    workload.library.cut_percent = setup.cut_percent;
     let Workload { library, scripts } = workload;
     let mut simulation = Simulation::new(setup, library, trace);
     let verdict = catching_panics(|| {

@@ -22,6 +22,8 @@ pub struct Setup {
     pub cpus_per_node: u32,
     /// How many drivers in a hundred choose to run ahead of the log.
     pub ahead_percent: usize,
+    /// As in the library.
+    pub cut_percent: usize,
     pub limits: Limits,
     pub costs: Costs,
     /// A run that needs more events than this has a storm in it.
@@ -56,6 +58,7 @@ impl Setup {
             spot_nodes: 0,
             cpus_per_node: 2,
             ahead_percent: 0,
+            cut_percent: 0,
             max_events: MAX_EVENTS_PER_MACHINE * machines as u64,
             limits: Limits::default(),
             costs: Costs {

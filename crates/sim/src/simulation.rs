@@ -59,6 +59,10 @@ impl Simulation {
         self.cx.activity
     }
 
+    pub fn restores_from_cuts(&self) -> usize {
+        self.cx.copies.restores
+    }
+
     pub fn oracle(&self) -> &Oracle {
         &self.cx.oracle
     }

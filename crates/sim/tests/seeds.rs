@@ -5,7 +5,7 @@ use std::thread;
 use upwell_protocol::Failure;
 use upwell_sim::{
     Detail, Report, run_ahead, run_broken_links, run_catastrophe, run_in_memory, run_outage, run_panics, run_seed,
-    run_seeds,
+    run_seeds, run_with_cuts,
 };
 
 #[test]
@@ -86,4 +86,13 @@ fn after_a_power_cut_all_work_finishes_though_a_machine_never_returns_or_a_disk_
         runs_with_forks += usize::from(simulation.trace().story().contains("sets its data aside"));
     }
     assert!(runs_with_forks > 15, "only {runs_with_forks} runs had a founder go on from its first disk");
+}
+
+#[test]
+fn workers_that_go_on_from_cuts_keep_every_promise() {
+    let failures = run_seeds(0..500, thread::available_parallelism().map_or(1, usize::from), run_with_cuts);
+    assert_eq!(failures, []);
+    let restores: usize =
+        (0..50).map(|seed| run_with_cuts(seed, Detail::Nothing).simulation.restores_from_cuts()).sum();
+    assert!(restores > 50, "only {restores} workers went on from a cut");
 }

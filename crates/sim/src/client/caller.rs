@@ -1,5 +1,6 @@
 //! What the threads of one process share: its session, and the wires that this is driven with.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ const WRITE_DELAY: Duration = Duration::from_micros(200);
 /// How often a write that may be put off is.
 const COALESCE_PERCENT: usize = 30;
 
+#[derive(Clone)]
 pub struct Caller {
     pub session: Session,
     /// `None` while a driver is between sessions.
@@ -85,6 +87,16 @@ impl Caller {
         }
     }
 
+    /// All that its lease holds, in a fixed order.
+    pub fn held(&self) -> impl Iterator<Item = ObjectId> {
+        self.code.values().chain(&self.receipts).copied().collect::<BTreeSet<_>>().into_iter()
+    }
+
+    /// For a process that has been restored in the other's place.
+    pub fn take_wires(&mut self, other: &mut Caller) {
+        (self.pipe, self.wiretap, self.write_by) = (other.pipe.take(), other.wiretap.clone(), None);
+    }
+
     pub fn release_receipts(&mut self, step: TaskId) {
         let objects = self.receipts.extract_if(.., |receipt| receipt.task == step).collect();
         self.release(objects);
@@ -137,7 +149,7 @@ impl Caller {
         while let Some(output) = self.session.poll_output() {
             match output {
                 Output::Request(request, blobs) => {
-                    self.wiretap.note_request(&request);
+                    self.wiretap.note_request(&request, self.session.role);
                     let blobs = blobs.into_iter().map(|it| Upload::Blob(it.id, it.bytes.expect("none is placed")));
                     if let Some(pipe) = &mut self.pipe {
                         pipe.queue(blobs.chain([Upload::Request(request.into())]));

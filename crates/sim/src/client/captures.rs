@@ -32,7 +32,7 @@ pub struct Midway {
     pub frame: Frame,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Captures {
     /// It has been captured, and is being written.
     unwritten: Option<Saved>,
@@ -73,6 +73,10 @@ impl Captures {
         let id = caller.session.next_id();
         caller.release(self.base.replace(id.result(0)).into_iter().collect());
         (id, caller.pack(&id, Vec::new(), true, cx))
+    }
+
+    pub fn base(&self, caller: &Caller) -> Option<ObjectId> {
+        self.base.filter(|_| caller.session.capture_stage() == CaptureStage::Kept)
     }
 
     /// Its process would otherwise hold it for as long as it lives.

@@ -2,6 +2,7 @@
 
 mod caller;
 mod captures;
+mod cuts;
 mod demand;
 mod driver;
 mod memory;
@@ -14,6 +15,7 @@ mod wiretap;
 mod work;
 mod worker;
 
+pub use cuts::Copies;
 pub use driver::{Driver, DriverEvent};
 pub use pipe::{Delivery, Pipe, Upload};
 pub use worker::Worker;

@@ -22,6 +22,7 @@ pub struct Delivery {
 }
 
 /// The client's end.
+#[derive(Clone)]
 pub struct Pipe {
     pub life: Life,
     pub session: SessionId,

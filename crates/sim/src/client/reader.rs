@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::oracle::{Audience, Cohort, Oracle, Promise, Reading};
 use crate::workload::{Datum, Outcome};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reader {
     /// The step, and the shard of the node that runs it.
     step: Option<(TaskId, ShardId)>,
@@ -23,6 +23,10 @@ pub struct Reader {
 impl Reader {
     pub fn of(spec: &Spec, shard: ShardId, cohort: Option<Cohort>) -> Self {
         Reader { step: Some((spec.id, shard)), declared: spec.deterministic, cohort, ..Reader::default() }
+    }
+
+    pub fn move_to(&mut self, shard: ShardId) {
+        self.step = self.step.map(|(step, _)| (step, shard));
     }
 
     pub fn read(

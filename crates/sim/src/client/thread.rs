@@ -34,7 +34,7 @@ pub enum Pause {
 }
 
 /// What it is in the middle of.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Awaited {
     Computation,
     /// What this proposal stands for. It filled the slots from `first_slot` on.
@@ -67,6 +67,7 @@ pub struct Frame {
     next: usize,
 }
 
+#[derive(Clone)]
 pub struct Thread {
     pub function: FunctionId,
     pub memory: Memory,
@@ -132,6 +133,11 @@ impl Thread {
     pub fn go_on_from(&mut self, Frame { memory, yielded, open_batches, wish, next }: Frame) {
         (self.memory, self.yielded, self.context.open_batches) = (memory, yielded, open_batches);
         (self.wish, self.next) = (wish, next);
+    }
+
+    /// Its process has been restored from a cut, which was logged together with all that it had asked.
+    pub fn forget_dues(&mut self) {
+        self.owed = 0;
     }
 
     pub fn describe(&self) -> String {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use upwell_protocol::{TaskId, codec};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Turns {
     script: VecDeque<TaskId>,
     skipped: Vec<TaskId>,

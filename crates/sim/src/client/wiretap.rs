@@ -7,9 +7,12 @@ use std::collections::VecDeque;
 use upwell_protocol::session::{Op, Reply, Request};
 use upwell_protocol::{CallerId, Map, ObjectId, TaskId};
 
+use upwell_session::Role;
+
 use crate::context::Context;
 use crate::oracle::Promise;
 
+#[derive(Clone)]
 pub struct Wiretap {
     id: CallerId,
     last_number: u64,
@@ -32,11 +35,12 @@ impl Wiretap {
         Wiretap { id, last_number, unsaved, waits, confirmed, mirrored_through, ever_mirrored, tails_lost }
     }
 
-    pub fn note_request(&mut self, request: &Request) {
-        if request.number <= self.last_number {
+    pub fn note_request(&mut self, request: &Request, role: Role) {
+        // A driver sends some again. A worker never does, but its gate lets some overtake others.
+        if request.number <= self.last_number && role != Role::Worker {
             return;
         }
-        self.last_number = request.number;
+        self.last_number = self.last_number.max(request.number);
         if request.op.is_logged() {
             self.unsaved.push_back(request.clone());
         } else if matches!(request.op, Op::Wait { .. }) {

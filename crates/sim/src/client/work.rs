@@ -6,6 +6,7 @@ use upwell_session::{Delivery, Order};
 
 use super::caller::Caller;
 use super::captures::{Captures, Midway, Saved, UNLOADABLE_PERCENT, is_unfit};
+use super::cuts::Cuts;
 use super::memory::{ActorState, Memory};
 use super::thread::{Frame, Thread};
 use super::turns::Turns;
@@ -14,12 +15,14 @@ use crate::oracle::{Applied, Cohort, Product, Promise};
 use crate::rng::mix;
 use crate::workload::{Arguments, Checkpoints, Datum, digest_of};
 
+#[derive(Clone)]
 pub struct Work {
     pub caller: Caller,
     pub steps: Vec<Step>,
     pub actor: Option<ActorState>,
     pub turns: Turns,
     pub captures: Captures,
+    pub cuts: Cuts,
     /// The step that it has been restored in the middle of, until it is told to go on.
     midway: Option<Midway>,
     /// It waits for its node to end it.
@@ -28,6 +31,7 @@ pub struct Work {
     program_ahead: Option<CallerId>,
 }
 
+#[derive(Clone)]
 pub struct Step {
     pub run: Run,
     token: u64,
@@ -40,8 +44,8 @@ pub struct Step {
 
 impl Work {
     pub fn new(caller: Caller) -> Self {
-        let (steps, actor, turns, captures, midway, is_giving_way, program_ahead) = Default::default();
-        Work { caller, steps, actor, turns, captures, midway, is_giving_way, program_ahead }
+        let (steps, actor, turns, captures, cuts, midway, is_giving_way, program_ahead) = Default::default();
+        Work { caller, steps, actor, turns, captures, cuts, midway, is_giving_way, program_ahead }
     }
 
     /// Only a task or a constructor is interrupted. A call that has begun runs to its end.
@@ -80,6 +84,9 @@ impl Work {
                 self.begin(run, Ok(&values), life, cx)
             }
             Order::Restore { spec, checkpoint, has_fallback, .. } => {
+                if self.restore_chain(&spec, &checkpoint, life, cx) {
+                    return;
+                }
                 self.program_ahead = spec.program_ahead();
                 let saved = checkpoint.body.as_ref().ok().and_then(|bytes| Some(codec::decode_first(bytes).ok()?.0));
                 let Some(Saved { actor, midway, is_capture }) = saved else {
@@ -118,7 +125,7 @@ impl Work {
         }
     }
 
-    fn give_way(&mut self, reason: Op) {
+    pub(super) fn give_way(&mut self, reason: Op) {
         self.is_giving_way = true;
         self.caller.session.tell(None, reason);
     }
@@ -137,6 +144,7 @@ impl Work {
 
     /// It begins with the values that it needs, or else from a savepoint.
     fn begin(&mut self, run: Run, start: Result<&[Delivery], Frame>, life: Life, cx: &mut Context) {
+        self.consider_cuts(&run, cx);
         let spec = &run.spec;
         let (Arguments { function, token, follows }, _) =
             codec::decode_first(&spec.args).expect("arguments are intact");

@@ -2,7 +2,7 @@
 
 use upwell_protocol::session::{Op, Reply};
 use upwell_protocol::{SessionId, TaskId, Time};
-use upwell_session::{Order, Role};
+use upwell_session::{Order, Role, Want};
 
 use super::caller::Caller;
 use super::pipe::{Delivery, Pipe, Upload};
@@ -111,14 +111,15 @@ impl Worker {
             self.run_step(index, cx);
             return true;
         }
-        let is_free = work.steps.is_empty() || session.work().is_concurrent();
+        // Or else a crash in its next step would be counted against the one whose reply is held.
+        let is_free = session.work().is_concurrent() || (work.steps.is_empty() && session.is_met(Want::Release));
         if !is_free || session.work().next_order().is_none() {
             // Otherwise what has been held back stays unwritten, for a crash to lose.
             if is_free {
                 work.captures.end(&mut work.caller, cx);
                 work.caller.flush(cx);
             }
-            return false;
+            return work.cut_if_due(cx);
         }
         match session.take_order(cx.now()) {
             // Or else its exit hangs.

@@ -140,6 +140,8 @@ pub struct Library {
     pub max_retries: u32,
     /// How often a worker takes a savepoint as a step begins to compute, or an image of an actor that has no pickle.
     pub capture_percent: usize,
+    /// How often a step has its worker send cuts with its outputs from then on.
+    pub cut_percent: usize,
     /// A worker may find that it cannot restore those, or any checkpoint that has the history behind it.
     pub has_unlike_machines: bool,
     /// Added to every argument list and small value, to make logs grow.

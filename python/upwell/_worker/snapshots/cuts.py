@@ -168,7 +168,7 @@ class Cuts:
             raise _LeftToHistory("its machine has too little free memory for an image of it")
         self._cutter.end()
         with contextlib.ExitStack() as stack:
-            stack.callback(os.close, file := os.memfd_create("snapshot"))
+            stack.callback(os.close, file := _native.memory_file("snapshot"))
             writer = self._stop_and(_native.capture_image, (file,), changes)
             if writer is None:
                 stack.pop_all()
