@@ -794,6 +794,9 @@ class Capturer:
         """The state has just been captured. `end` must follow, and nothing may be under way."""
 
     def name_base(self) -> ObjectRef[Any]: ...
+    def find_reference(self, kind: bytes, proposed: ObjectRef[Any]) -> ObjectRef[Any] | None:
+        """The base that processes of this kind share, which may be `proposed`. None while it is being made."""
+
     def end(self, state: Outgoing | None, base: tuple[ObjectRef[Any], Outgoing] | None) -> None: ...
     def is_under_way(self) -> bool: ...
     def was_kept(self) -> bool: ...
@@ -1110,14 +1113,21 @@ class Written:
     cpu_s: float
     """Of its writer."""
 
+    def needs_as_much_as(self, requirements: bytes) -> bool:
+        """Whether the same machines would do."""
+
 @final
 class ImageWriter:
     """The process that is writing an image. It is killed if this is dropped, or if the thread that captured ends."""
 
     pause_s: float
+    awaits_reference: bool
 
     def fileno(self) -> int:
         """Readable once it has finished. A capture made meanwhile must be told to leave it."""
+
+    def give_reference(self, image: Buffer) -> None:
+        """If it `awaits_reference`, it stores only what differs from this whole image of a sibling."""
 
     def poll(self) -> Written | None: ...
     def wait(self) -> Written:

@@ -22,8 +22,8 @@ import numpy as np
 import pytest
 
 import upwell
-from support import run_upwell, until
-from upwell._worker.snapshots import open_files
+from support import on_node, run_upwell, until
+from upwell._worker.snapshots import open_files, writing
 
 OFTEN = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.2"}}
 NOT_YET = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "1000"}}
@@ -144,6 +144,31 @@ def test_an_actor_that_cannot_be_pickled_comes_back_from_a_snapshot(testbed, tmp
         replies += upwell.get([simulator.step.remote() for _ in range(5)])
     assert replies == twin_steps(len(replies))
     assert beginnings(tmp_path) == 1
+
+
+def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed, tmp_path):
+    def note_base(_self, path):
+        with upwell.unrecorded():
+            bases = [it.base for it in gc.get_objects() if isinstance(it, writing.Writing) and it.base]
+            path.write_text(str(bases[0].size_bytes if bases else 0))
+
+    def base_bytes(sibling):
+        replies[sibling].append(upwell.get(sibling.step.remote()))
+        upwell.get(sibling.__ray_call__.remote(note_base, tmp_path / "size"))
+        return int((tmp_path / "size").read_text())
+
+    placed = Simulator.options(checkpoint="snapshot", **on_node(node := testbed.cluster.other_node()["id"], soft=True))
+    replies = {placed.remote(tmp_path): [] for _ in range(3)}
+    sizes = {sibling: until(lambda sibling=sibling: base_bytes(sibling)) for sibling in replies}
+    first = max(sizes, key=sizes.get)
+    whole_bytes = sizes.pop(first)
+    assert all(size < whole_bytes / 5 for size in sizes.values())
+    upwell.kill(first)
+    testbed.kill_node(node)
+    for sibling in sizes:
+        replies[sibling] += upwell.get([sibling.step.remote() for _ in range(5)])
+        assert replies[sibling] == twin_steps(len(replies[sibling]))
+    assert beginnings(tmp_path) == 3
 
 
 def test_a_thread_that_is_started_after_a_snapshot_is_not_taken_for_its_writer(testbed):

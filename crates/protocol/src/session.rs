@@ -227,6 +227,13 @@ pub enum Op {
     Cut(Box<Cut>),
     /// What follows comes with no cut, so until the next one the job could be recovered only by a replay.
     Uncover,
+    /// The worker is writing a whole image, and would rather store what differs from one of a process of this `kind`.
+    /// Answered by a [`Reply::Identity`] with the base that such processes share, which is the one `proposed` if there
+    /// is none, or by an empty [`Reply::Ready`] while another worker is making it.
+    FindReference {
+        kind: Digest,
+        proposed: TaskId,
+    },
 }
 
 /// A link of a job's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -330,6 +337,7 @@ impl Op {
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
             | Op::IsCall(_)
+            | Op::FindReference { .. }
             | Op::KeepGpus(_)
             | Op::MayRecord(_)
             | Op::Branch(_)

@@ -40,7 +40,7 @@ impl Request {
         let own = |id: TaskId| require(id.caller == caller && !id.is_farewell(), Invalid::ForeignId(id));
         match &self.op {
             Op::Submit { spec, .. } => own(spec.id).and_then(|()| spec.validate())?,
-            Op::Put { id, .. } => own(*id)?,
+            Op::Put { id, .. } | Op::FindReference { proposed: id, .. } => own(*id)?,
             Op::EndCheckpoint(Some(capture)) => capture.base.iter().try_for_each(|(id, _)| own(*id))?,
             Op::Hold(objects) => holdable(objects)?,
             Op::Cut(cut) => holdable(&cut.holds)?,

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use pyo3::types::PyBytes;
 use pyo3::{ffi, prelude::*};
 use upwell_client::{self as client, CaptureStage, Order};
-use upwell_protocol::ObjectId;
+use upwell_protocol::{Digest, ObjectId};
 
 use crate::host::OrRaise;
 use crate::payload::Source;
@@ -84,6 +84,11 @@ impl Capturer {
 
     fn name_base(&self) -> PyResult<ObjectRef> {
         self.client().name_base().map(ObjectRef).or_raise()
+    }
+
+    fn find_reference(&self, py: Python, kind: [u8; 16], proposed: &ObjectRef) -> PyResult<Option<ObjectRef>> {
+        let found = self.client().find_reference(&self.0.get().host(py), Digest(kind), &proposed.0);
+        Ok(found.or_raise()?.map(ObjectRef))
     }
 
     fn end(

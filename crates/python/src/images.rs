@@ -55,6 +55,7 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
             "leave_mappings" => options.leave_mappings = value.extract()?,
             "copy_ranges" => options.copy_ranges = ranges(value.extract()?),
             "unchanged_ranges" => options.unchanged_ranges = ranges(value.extract()?),
+            "awaits_reference" => options.awaits_reference = value.extract()?,
             "carries_sockets" => options.carries_sockets = value.extract()?,
             other => return Err(PyTypeError::new_err(format!("images have no option {other}"))),
         }
@@ -78,7 +79,11 @@ pub fn capture_image<'py>(
     match captured.map_err(|why| declined(py, why))? {
         Captured::Writing(writer) => {
             let (pause_s, descriptor) = (writer.pause().as_secs_f64(), writer.descriptor());
-            Ok(Bound::new(py, ImageWriter { writer: Some(writer), pause_s, descriptor })?.into_any())
+            Ok(Bound::new(
+                py,
+                ImageWriter { writer: Some(writer), pause_s, descriptor, awaits_reference: options.awaits_reference },
+            )?
+            .into_any())
         }
         Captured::Resumed(resumed) => Ok(Bound::new(py, Resumed::of(py, resumed, process))?.into_any()),
     }
@@ -124,6 +129,8 @@ pub struct ImageWriter {
     writer: Option<Writer>,
     #[pyo3(get)]
     pause_s: f64,
+    #[pyo3(get)]
+    awaits_reference: bool,
     descriptor: RawFd,
 }
 
@@ -140,6 +147,13 @@ impl ImageWriter {
             poll(&mut [PollFd::new(&outcome, PollFlags::IN)], Some(&Timespec::default())).unwrap_or(0) == 0
         };
         if is_busy { Ok(None) } else { self.wait(py).map(Some) }
+    }
+
+    fn give_reference(&mut self, py: Python, image: Bound<PyAny>) -> PyResult<()> {
+        let image = Buffers::of(slice::from_ref(&image))?;
+        let image = image.slices()[0];
+        py.detach(|| self.writer.iter_mut().for_each(|writer| writer.give_reference(image)));
+        Ok(())
     }
 
     fn wait(&mut self, py: Python) -> PyResult<Written> {
@@ -173,6 +187,15 @@ impl Written {
             memory_bytes: index.memory_bytes(),
             cpu_s,
         })
+    }
+}
+
+#[pymethods]
+impl Written {
+    fn needs_as_much_as(&self, py: Python, requirements: &[u8]) -> bool {
+        let both =
+            Requirements::decode(self.requirements.as_bytes(py)).ok().zip(Requirements::decode(requirements).ok());
+        both.is_some_and(|(own, other)| own.are_like(&other))
     }
 }
 

@@ -127,6 +127,15 @@ pub fn heap_end() -> usize {
     unsafe { syscall(libc::SYS_brk, [0]) }.unwrap_or(0)
 }
 
+/// Gives back free memory, which would be in an image as whatever it last held.
+pub fn trim_heap() {
+    // SAFETY: it is the allocator's own function.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0)
+    };
+}
+
 /// What this machine lacks for any image at all.
 pub fn shortcoming() -> Option<&'static str> {
     let (option, question, mut bytes) = (libc::PR_SET_MM as usize, libc::PR_SET_MM_MAP_SIZE as usize, 0_u32);

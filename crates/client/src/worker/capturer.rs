@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::session::{Capture, Op, Run};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Digest, ObjectId, Set, TaskId, codec};
-use upwell_session::{CaptureStage, Context, Identity, Role};
+use upwell_session::{Answer, CaptureStage, Context, Identity, Question, Role};
 
 use crate::state::State;
 use crate::threads::alarm::Bell;
@@ -101,6 +101,17 @@ impl Capturer<'_> {
     pub fn name_base(self) -> Result<Ref, Error> {
         let id = self.0.author.exchange.open()?.session.next_id();
         Ok(self.0.lease.take(id.result(0)).0)
+    }
+
+    /// The base that processes of this kind share, which may be the one that is proposed. `None` while it is being made.
+    pub fn find_reference(self, host: &impl Host, kind: Digest, proposed: &Ref) -> Result<Option<Ref>, Error> {
+        let exchange = &self.0.author.exchange;
+        let (mut state, op) = (exchange.open()?, Op::FindReference { kind, proposed: proposed.id().task });
+        let question = Question::new(state.now(), &mut state.session, None, op);
+        match exchange.drive(host, state, question)?? {
+            Some(Answer::Identity(Some(id))) => self.0.hold(id.result(0)).map(Some),
+            _ => Ok(None),
+        }
     }
 
     pub fn end(

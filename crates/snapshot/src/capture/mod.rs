@@ -4,14 +4,14 @@ mod layout;
 mod memory;
 mod writer;
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-use rustix::pipe::{PipeFlags, pipe_with};
+use rustix::net::{SendFlags, send};
 
 use self::layout::PrivatelyShared;
 pub use self::layout::{Contents, plan};
@@ -33,6 +33,8 @@ const MAPS_BYTES_PER_LINE: usize = 512;
 pub struct Options<'a> {
     /// Indexes of earlier images that will be kept, and so need not be repeated.
     pub earlier: Vec<&'a [u8]>,
+    /// Whether the writer does nothing until it is given a reference, or is waited for.
+    pub awaits_reference: bool,
     /// After a restore, each of these numbers is whatever it was in the restoring process.
     pub inherit_descriptors: Vec<RawFd>,
     /// After a restore, these can only be closed.
@@ -93,7 +95,10 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
     if let Some(shortcoming) = process::shortcoming() {
         return Err(Declined::Platform(shortcoming.into()));
     }
-    let (outcome, report) = pipe_with(PipeFlags::CLOEXEC)?;
+    let (outcome, report) = UnixStream::pair()?;
+    if options.earlier.is_empty() {
+        process::trim_heap();
+    }
     let mut descriptors = Inventory::take(options, &[out.as_raw_fd(), outcome.as_raw_fd(), report.as_raw_fd()])?;
     process::check_can_be_carried()?;
     let mappings = maps::own()?;
@@ -135,7 +140,13 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
         Some(handover) => Captured::Resumed(unsafe { Handover::take(handover) }),
         None => {
             let (child, parent) = (Some(forked?), incarnation());
-            Captured::Writing(Writer { child, parent, outcome: outcome.into(), pause: began.elapsed() })
+            Captured::Writing(Writer {
+                child,
+                parent,
+                outcome,
+                awaits_reference: options.awaits_reference,
+                pause: began.elapsed(),
+            })
         }
     })
 }
@@ -146,7 +157,8 @@ pub struct Writer {
     child: Option<libc::pid_t>,
     /// A copy of this in a fork, or in a later image, has no child.
     parent: (u32, u32),
-    outcome: File,
+    outcome: UnixStream,
+    awaits_reference: bool,
     pause: Duration,
 }
 
@@ -161,13 +173,28 @@ impl Writer {
         self.outcome.as_raw_fd()
     }
 
+    /// A whole image of a sibling, which will be kept. If the writer has failed, `wait` says why.
+    pub fn give_reference(&mut self, image: &[u8]) {
+        if std::mem::take(&mut self.awaits_reference) && self.own_child().is_some() {
+            for mut rest in [&image.len().to_ne_bytes(), image] {
+                while !rest.is_empty() {
+                    match rustix::io::retry_on_intr(|| send(&self.outcome, rest, SendFlags::NOSIGNAL)) {
+                        Ok(bytes) => rest = &rest[bytes..],
+                        Err(_) => return,
+                    }
+                }
+            }
+        }
+    }
+
     pub fn wait(mut self) -> Result<Written, Declined> {
+        self.give_reference(&[]);
         let child = self.own_child().ok_or_else(|| Declined::Failed("its writer belongs to another process".into()))?;
         let mut report = Vec::new();
-        let read = io::Read::read_to_end(&mut self.outcome, &mut report);
+        // A writer that ends with bytes unread resets the link. Its report or its status says more than that.
+        _ = io::Read::read_to_end(&mut self.outcome, &mut report);
         self.child = None;
         let (status, cpu) = sys::reap(child)?;
-        read?;
         writer::read_report(&report, status, cpu)
     }
 

@@ -1,7 +1,7 @@
 //! The forked child that writes an image.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::mem::ManuallyDrop;
 use std::os::fd::{FromRawFd, RawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -69,7 +69,9 @@ impl Job<'_> {
             unsafe { sys::close(number) };
         }
 
-        let earlier: Result<Vec<_>, _> = self.options.earlier.iter().map(|index| Index::read(index)).collect();
+        let reference = self.options.awaits_reference.then(|| self.receive_reference()).transpose()?.flatten();
+        let earlier = reference.as_deref().into_iter().chain(self.options.earlier.iter().copied());
+        let earlier: Result<Vec<_>, _> = earlier.map(Index::read).collect();
         let earlier = earlier.map_err(|error| Declined::Failed(format!("of an earlier one, {error}")))?;
         let mut files = FileCatalog::new(earlier.iter().flat_map(Index::files).collect(), self.paused_at)?;
         let (descriptors, paths) = self.descriptors.describe(&open, &mut files)?;
@@ -83,20 +85,32 @@ impl Job<'_> {
         // SAFETY: in this process nothing else uses it.
         let out = ManuallyDrop::new(unsafe { File::from_raw_fd(self.out) });
         let mut pages = PageWriter::new(&*out, &earlier)?;
+        let leaning = reference.as_deref().map(|reference| pages.lean_on(reference)).transpose();
+        leaning.map_err(|error| Declined::Failed(format!("of its reference, {error}")))?;
         frozen.copy(&regions, &mut pages)?;
         carried::write(&files, &mut pages)?;
+        let (pages, likenesses) = pages.finish()?;
         let manifest = Manifest {
             requirements: Requirements::here(self.has_threads, files.into_needed(), paths)?,
             regions: regions.into_iter().map(|(region, _)| region).collect(),
-            pages: pages.finish()?,
+            pages,
             descriptors,
             bounds: Bounds::read(heap_end)?,
             vdso: maps::vdso(&mappings),
             first_thread: self.first_thread,
         };
-        let index = manifest.encode_index()?;
+        let index = manifest.encode_index(likenesses)?;
         (&*out).write_all(&index)?;
         Ok(index)
+    }
+
+    fn receive_reference(&self) -> io::Result<Option<Vec<u8>>> {
+        // SAFETY: in this process nothing else uses it.
+        let (mut link, mut length) = (ManuallyDrop::new(unsafe { File::from_raw_fd(self.report) }), [0; 8]);
+        link.read_exact(&mut length)?;
+        let mut image = vec![0; usize::from_ne_bytes(length)];
+        link.read_exact(&mut image)?;
+        Ok(Some(image).filter(|image| !image.is_empty()))
     }
 
     /// A mapping can be kept from forks. If the caller leaves it anyway, its addresses must still be reserved.

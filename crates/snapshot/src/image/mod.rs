@@ -2,7 +2,9 @@
 //!
 //! A page is known by its digest. One that an earlier image holds is only referred to, and one that is still a file's,
 //! or all zeros, is not mentioned. So an image is a delta against whatever its writer was told will be kept.
+//! Given the image of a sibling process, its *reference*, it has only the words in which its pages differ from those.
 
+mod blocks;
 pub mod carried;
 mod chain;
 pub mod changes;
@@ -11,6 +13,7 @@ mod files;
 mod pages;
 mod requirements;
 mod spares;
+mod words;
 
 use std::fmt;
 use std::ops::Range;
@@ -20,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::chain::{Chain, Place};
 pub use self::files::{FileCatalog, FileId, NeededFile, OpenedFile, is_stand_in};
+use self::pages::Likenesses;
 pub use self::pages::{PageWriter, read_pages};
 pub use self::requirements::Requirements;
 pub use self::spares::Spares;
@@ -30,6 +34,8 @@ use crate::process::Bounds;
 
 /// Its last byte is the version of the format.
 const MAGIC: &[u8; 8] = b"upwlimg\x02";
+/// The manifest is followed by the likenesses of its pages, and its blocks are differences from those.
+const MAGIC_WITH_REFERENCE: &[u8; 8] = b"upwlimg\x03";
 const TRAILER_BYTES: usize = 8 + size_of::<Digest>() + MAGIC.len();
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -76,10 +82,14 @@ pub struct Region {
 }
 
 impl Manifest {
-    pub fn encode_index(&self) -> std::io::Result<Vec<u8>> {
-        let encoded = postcard::to_stdvec(self).map_err(std::io::Error::other)?;
+    pub fn encode_index(&self, likenesses: Option<Likenesses>) -> std::io::Result<Vec<u8>> {
+        let (encoded, magic) = match likenesses {
+            None => (postcard::to_stdvec(self), MAGIC),
+            Some(likenesses) => (postcard::to_stdvec(&(self, likenesses)), MAGIC_WITH_REFERENCE),
+        };
+        let encoded = encoded.map_err(std::io::Error::other)?;
         let packed = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)?;
-        Ok([&packed[..], &(packed.len() as u64).to_le_bytes(), &digest(&packed), MAGIC].concat())
+        Ok([&packed[..], &(packed.len() as u64).to_le_bytes(), &digest(&packed), magic].concat())
     }
 }
 
@@ -89,6 +99,7 @@ pub struct Index {
     id: ImageId,
     bytes: usize,
     pub(crate) manifest: Manifest,
+    likenesses: Option<Likenesses>,
 }
 
 impl Index {
@@ -96,7 +107,7 @@ impl Index {
     pub fn read(image: &[u8]) -> Result<Self, Refused> {
         let damaged = |why: &str| Refused::Damaged(why.into());
         let (rest, magic) = image.split_last_chunk().ok_or_else(|| damaged("it is cut short"))?;
-        if magic != MAGIC {
+        if magic != MAGIC && magic != MAGIC_WITH_REFERENCE {
             return Err(damaged("it is cut short, or of another format"));
         }
         let split = || {
@@ -106,16 +117,20 @@ impl Index {
         };
         let intact = split().filter(|(packed, id)| digest(packed) == id.0);
         let (packed, id) = intact.ok_or_else(|| damaged("its manifest does not match its digest"))?;
-        let manifest = zstd::decode_all(packed).ok().and_then(|encoded| postcard::from_bytes(&encoded).ok());
-        let manifest = manifest.ok_or_else(|| damaged("its manifest cannot be read"))?;
-        Ok(Index { id, bytes: packed.len() + TRAILER_BYTES, manifest })
+        let decode = |encoded: Vec<u8>| {
+            let (manifest, rest) = postcard::take_from_bytes(&encoded).ok()?;
+            Some((manifest, (magic == MAGIC_WITH_REFERENCE).then(|| postcard::from_bytes(rest)).transpose().ok()?))
+        };
+        let decoded = zstd::decode_all(packed).ok().and_then(decode);
+        let (manifest, likenesses) = decoded.ok_or_else(|| damaged("its manifest cannot be read"))?;
+        Ok(Index { id, bytes: packed.len() + TRAILER_BYTES, manifest, likenesses })
     }
 
     pub fn id(&self) -> ImageId {
         self.id
     }
 
-    /// The earlier images whose pages it uses. What those need in turn, it does not.
+    /// The earlier images whose pages it uses. What those need in turn it does not, but for their references.
     pub fn needs(&self) -> &[ImageId] {
         &self.manifest.pages.needs
     }

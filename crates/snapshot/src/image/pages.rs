@@ -6,14 +6,16 @@ use std::io::{self, Write};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::bulk::Compressor;
 
-use super::{COMPRESSION_LEVEL, Digest, ImageId, Index, digest};
+use super::blocks::Blocks;
+use super::changes::{Page, ZEROS};
+use super::{COMPRESSION_LEVEL, Digest, ImageId, Index, digest, words};
 use crate::Refused;
 use crate::sys::PAGE_BYTES;
 
 /// Pages that are compressed together.
-const BLOCK_PAGES: usize = 64;
+pub const BLOCK_PAGES: usize = 64;
 const BLOCK_BYTES: usize = BLOCK_PAGES * PAGE_BYTES;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -22,8 +24,26 @@ pub struct PageTable {
     runs: Vec<Run>,
     /// Of the pages that this image holds itself, in order.
     digests: Vec<Digest>,
-    block_lengths: Vec<usize>,
-    body_digest: Digest,
+    pub(super) block_lengths: Vec<usize>,
+    pub(super) body_digest: Digest,
+}
+
+/// For each page that an image holds itself, the one of its reference's from which it is a difference, or else zeros.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Likenesses {
+    pub(super) reference: ImageId,
+    pub(super) pages: Vec<Option<u32>>,
+}
+
+/// The reference of an image that is being written.
+struct Reference<'a> {
+    blocks: Blocks<'a>,
+    /// Its pages, by their addresses.
+    pages: FxHashMap<usize, u32>,
+    likenesses: Likenesses,
+    /// Those of the block that is being filled.
+    block: Vec<Page>,
+    encoded: Vec<u8>,
 }
 
 /// Pages that are neighbours both in memory and in the block that holds them.
@@ -35,10 +55,17 @@ struct Run {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Location {
+pub struct Location {
     /// 0 for this image, and otherwise one more than its place among the earlier ones.
     image: u32,
     page: u32,
+}
+
+impl Location {
+    /// A page's block, and its place in that.
+    pub fn split(page: u32) -> (usize, usize) {
+        (page as usize / BLOCK_PAGES, page as usize % BLOCK_PAGES)
+    }
 }
 
 impl PageTable {
@@ -64,6 +91,7 @@ pub struct PageWriter<'a, W> {
     packed: Vec<u8>,
     compressor: Compressor<'static>,
     body: Xxh3,
+    reference: Option<Reference<'a>>,
 }
 
 impl<'a, W: Write> PageWriter<'a, W> {
@@ -81,10 +109,26 @@ impl<'a, W: Write> PageWriter<'a, W> {
             earlier,
             known,
             block: Vec::with_capacity(BLOCK_BYTES),
-            packed: Vec::with_capacity(zstd::compress_bound(BLOCK_BYTES)),
+            packed: Vec::with_capacity(zstd::compress_bound(BLOCK_PAGES * words::MAX_BYTES)),
             compressor: Compressor::new(COMPRESSION_LEVEL)?,
             body: Xxh3::new(),
+            reference: None,
         })
+    }
+
+    /// Before any page is added. The image must be whole, and the first of the earlier ones.
+    pub fn lean_on(&mut self, image: &'a [u8]) -> Result<(), Refused> {
+        let index = self.earlier.first().filter(|index| index.needs().is_empty());
+        let index = index.ok_or_else(|| Refused::Failed("a reference must be whole".into()))?;
+        let pages = index.manifest.pages.runs.iter().flat_map(|run| (run.first.page..).take(run.pages));
+        self.reference = Some(Reference {
+            blocks: Blocks::alone(index, image)?,
+            pages: index.manifest.pages.addresses().zip(pages).collect(),
+            likenesses: Likenesses { reference: index.id, pages: Vec::new() },
+            block: Vec::with_capacity(BLOCK_PAGES),
+            encoded: Vec::new(),
+        });
+        Ok(())
     }
 
     pub fn add(&mut self, address: usize, page: &[u8]) -> io::Result<()> {
@@ -97,6 +141,13 @@ impl<'a, W: Write> PageWriter<'a, W> {
         self.table.digests.push(digest);
         self.refer(address, location);
         self.block.extend_from_slice(page);
+        if let Some(Reference { blocks, pages, likenesses, block, .. }) = &mut self.reference {
+            let number = pages.get(&address).copied();
+            let there = number.map(|number| blocks.page(number)).transpose().map_err(io::Error::other)?;
+            let there = there.filter(|there| page.first_chunk().is_some_and(|page| words::are_alike(page, there)));
+            likenesses.pages.push(number.filter(|_| there.is_some()));
+            block.push(*there.unwrap_or(&ZEROS));
+        }
         if self.block.len() == BLOCK_BYTES { self.write_block() } else { Ok(()) }
     }
 
@@ -120,14 +171,22 @@ impl<'a, W: Write> PageWriter<'a, W> {
 
     fn write_block(&mut self) -> io::Result<()> {
         self.packed.clear();
-        self.compressor.compress_to_buffer(&self.block, &mut self.packed)?;
+        let plain = match &mut self.reference {
+            None => &self.block,
+            Some(Reference { block, encoded, .. }) => {
+                words::encode(self.block.as_chunks().0, block, encoded);
+                block.clear();
+                encoded
+            }
+        };
+        self.compressor.compress_to_buffer(plain, &mut self.packed)?;
         self.block.clear();
         self.body.update(&self.packed);
         self.table.block_lengths.push(self.packed.len());
         self.out.write_all(&self.packed)
     }
 
-    pub fn finish(mut self) -> io::Result<PageTable> {
+    pub fn finish(mut self) -> io::Result<(PageTable, Option<Likenesses>)> {
         if !self.block.is_empty() {
             self.write_block()?;
         }
@@ -140,7 +199,9 @@ impl<'a, W: Write> PageWriter<'a, W> {
                 table.needs.len() as u32
             });
         }
-        Ok(table)
+        let likenesses = self.reference.map(|reference| reference.likenesses);
+        table.needs.extend(likenesses.as_ref().map(|it| it.reference).filter(|_| renumbered[0].is_none()));
+        Ok((table, likenesses))
     }
 }
 
@@ -174,29 +235,18 @@ pub fn read_pages(
 ) -> Result<(), Refused> {
     let damaged = |why: &str| Refused::Damaged(why.into());
     let newest = &images[0].0;
-    let mut blocks_by_image = Vec::new();
-    for id in [newest.id].iter().chain(newest.needs()) {
-        let found = images.iter().find(|(index, _)| index.id == *id);
-        let (index, image) = found.ok_or_else(|| Refused::MissingBase(id.to_string()))?;
-        let (table, mut body) = (&index.manifest.pages, &image[..image.len() - index.bytes]);
-        if body.len() != table.body_bytes() || digest(body) != table.body_digest {
-            return Err(damaged("its pages do not match their digest"));
-        }
-        let blocks = table.block_lengths.iter().filter_map(|&length| body.split_off(..length));
-        blocks_by_image.push(blocks.collect::<Vec<_>>());
-    }
+    let holders = [newest.id].into_iter().chain(newest.needs().iter().copied());
+    let mut holders = holders.map(|id| Blocks::of(id, images)).collect::<Result<Vec<_>, _>>()?;
     let mut runs_by_block = BTreeMap::<_, Vec<&Run>>::new();
     for run in &newest.manifest.pages.runs {
         runs_by_block.entry((run.first.image as usize, run.first.page as usize / BLOCK_PAGES)).or_default().push(run);
     }
-    let (mut decompressor, mut block) = (Decompressor::new()?, Vec::with_capacity(BLOCK_BYTES));
+    let mut block = Vec::with_capacity(BLOCK_PAGES);
     for ((image, number), runs) in runs_by_block {
-        let packed = blocks_by_image.get(image).and_then(|blocks| blocks.get(number));
-        block.clear();
-        decompressor.decompress_to_buffer(packed.ok_or_else(|| damaged("a block is missing"))?, &mut block)?;
+        holders.get_mut(image).ok_or_else(|| damaged("a block is missing"))?.unpack(number, &mut block)?;
         for run in runs {
             let start = run.first.page as usize % BLOCK_PAGES * PAGE_BYTES;
-            let pages = block.get(start..start + run.pages * PAGE_BYTES);
+            let pages = block.as_flattened().get(start..start + run.pages * PAGE_BYTES);
             place(run.address, pages.ok_or_else(|| damaged("a page is missing"))?)?;
         }
     }

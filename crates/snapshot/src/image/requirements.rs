@@ -50,6 +50,14 @@ impl Requirements {
         postcard::from_bytes(bytes).map_err(|_| Refused::Damaged("its requirements cannot be read".into()))
     }
 
+    /// Whether a machine that would do for the one would do for the other.
+    pub fn are_like(&self, other: &Requirements) -> bool {
+        let rest = |it: &Requirements| it.clone().with_files(Vec::new());
+        let have_same_files = self.files.len() == other.files.len()
+            && self.files.iter().zip(&other.files).all(|(one, other)| one.is_same_need(other));
+        have_same_files && rest(self) == rest(other)
+    }
+
     /// Each is the path of a file of the image, and that of another to be used in its place unchecked.
     pub fn with_substitutes(mut self, substitutes: &[(PathBuf, PathBuf)]) -> Self {
         for (path, other) in substitutes {

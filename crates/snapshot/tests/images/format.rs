@@ -1,8 +1,9 @@
 use std::fs::{self, File};
 use std::hint::black_box;
+use std::os::fd::AsFd;
 use std::os::fd::AsRawFd;
 
-use upwell_snapshot::{Index, Options, Refused, Requirements};
+use upwell_snapshot::{Captured, Index, Options, Refused, Requirements};
 
 use crate::support::*;
 
@@ -26,6 +27,34 @@ fn a_delta_holds_only_what_is_new_even_if_the_rest_has_moved() {
         assert!(first.image_bytes() > 8 * MIB && second.image_bytes() < 3 * MIB);
         assert_resumes(&[&delta, &full]);
         assert_eq!(trial(&[&fs::read(delta).unwrap()]), Err(Refused::MissingBase(first.id().to_string())));
+    });
+}
+
+#[test]
+fn an_image_has_only_the_words_that_differ_from_its_reference_and_a_later_one_leans_on_both() {
+    alone(|folder| {
+        let [reference, base, later] = ["reference", "base", "later"].map(|name| folder.join(name));
+        let memory = map(8 * MIB, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1);
+        memory.copy_from_slice(&noise(1, 8 * MIB));
+        let first = capture(&reference, &options(), drop).unwrap();
+        let change = |memory: &mut [u8]| memory.iter_mut().step_by(1000).for_each(|byte| *byte = !*byte);
+        change(memory);
+
+        let out = fs::File::create(&base).unwrap();
+        // SAFETY: nothing is left out.
+        let captured =
+            unsafe { upwell_snapshot::capture(out.as_fd(), &Options { awaits_reference: true, ..options() }) };
+        let Ok(Captured::Writing(mut writer)) = captured else { panic!("{captured:?}") };
+        writer.give_reference(&fs::read(&reference).unwrap());
+        let second = writer.wait().unwrap();
+        drop(out);
+        let check = |_| assert!((change(memory), *memory == noise(1, 8 * MIB)).1);
+        capture(&later, &Options { earlier: vec![&second.index, &first.index], ..options() }, check).unwrap();
+
+        assert!(fs::metadata(&base).unwrap().len() < MIB as u64 / 2);
+        assert_resumes(&[&later, &base, &reference]);
+        let missing = Refused::MissingBase(Index::read(&first.index).unwrap().id().to_string());
+        assert_eq!(trial(&[&fs::read(base).unwrap()]), Err(missing));
     });
 }
 

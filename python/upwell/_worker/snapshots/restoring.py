@@ -11,14 +11,14 @@ import time
 import traceback
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
-from upwell import _errors, _native
+from upwell import _native
 from upwell._descriptors import out_of_the_way
 from upwell._native import Gate, Performer, Recorder, adopt
 from upwell._process import Package, process
 from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks
 from upwell._worker.snapshots import first_release
-from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header
+from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header, images_of
 from upwell._worker.templates import NODES_VARIABLES
 
 if TYPE_CHECKING:
@@ -103,10 +103,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
 
 
 def _base_of(session: Session, header: Header) -> list[Any]:
-    base: Any = session.get([adopt(header.base)], None)[0]
-    if _errors.is_error(base):
-        raise _errors.exception_of(base)
-    return list(base[2])
+    return images_of(session, [adopt(it) for it in (header.base, header.reference) if it])
 
 
 def _encode(note: _Note, tag: int, engine: first_release.Engine) -> bytes:

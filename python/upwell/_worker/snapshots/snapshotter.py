@@ -432,7 +432,7 @@ class Snapshotter:
             del outcome  # That ends the writer.
             return False
         else:
-            if self.locked_files.files or self.open_files.removed_maps:
+            if self._shares_files_with_writer():
                 _await_image(outcome[0])
             # An image that needs a map's file keeps its fallback, since the next call may remove that.
             is_unrepeatable = bool(actor and actor.is_replying and not self.open_files.maps)
@@ -444,7 +444,8 @@ class Snapshotter:
             wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths)
             needed = self._scratch.needed if self._is_for_noise else []
             header = header_of(subject, needed, wanted, lists_made=is_task_or_script(), files=files)
-            work = self._writing, *outcome, header, needs, made.unsynced(), run
+            is_awaited = self._is_for_noise or bool(self.cuts.ident or (actor and actor.is_replying))
+            work = self._writing, *outcome, header, needs, made.unsynced(), run, is_awaited
             _thread.start_new_thread(self._write, work)
             self._is_writing = True
         if self.open_files.maps or (run and is_task_or_script() and self._scratch.has_native(run)):
@@ -452,6 +453,9 @@ class Snapshotter:
         self._pace.restart()
         self._made = self.capturer.made
         return isinstance(outcome, _native.Resumed)
+
+    def _shares_files_with_writer(self) -> bool:
+        return bool(self.locked_files.files or self.open_files.removed_maps)
 
     def _check_threads(self) -> None:
         turns = process.actor.background.turns if process.actor and process.actor.background else None
@@ -461,7 +465,7 @@ class Snapshotter:
 
     def _fork_image(self, left: list[int]) -> tuple[ImageWriter, int, Holdings] | Resumed:
         """`left` are descriptors that hooks will replace."""
-        base, streams = self._writing.base, standard_streams()
+        earlier, streams = self._writing.earlier(), standard_streams()
         with contextlib.ExitStack() as stack:
             file = os.memfd_create("snapshot")
             stack.callback(os.close, file)
@@ -472,7 +476,8 @@ class Snapshotter:
                     raise Declined("its machine has too little free memory for an image of it")
                 outcome = _native.capture_image(
                     file,
-                    earlier=[base.contents] if base else [],
+                    earlier=earlier,
+                    awaits_reference=not earlier and not self._shares_files_with_writer(),
                     inherit_fds=[it for it in streams if it in left or streams[it] == self._streams.get(it)],
                     leave_fds=[it for it in (*left, *holdings.descriptors, *gauges()) if it not in streams],
                     locked_fds=[it.descriptor for it in self.locked_files.files],
@@ -500,6 +505,7 @@ class Snapshotter:
         needs: Needs,
         unsynced: set[str],
         run: Run | None,
+        is_awaited: bool,
     ) -> None:
         """`holdings` keeps all that the image refers to alive meanwhile."""
         self._performer.act_for(NO_STEP)  # So its requests enter no history.
@@ -507,7 +513,7 @@ class Snapshotter:
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:
             made.sync(unsynced)
-            cost_s, is_whole = writing.finish(writer, file, header, refs, needs)
+            cost_s, is_whole = writing.finish(writer, file, header, refs, needs, is_awaited=is_awaited)
             self._pace.note_cost(cost_s + time.thread_time(), is_whole=is_whole)
         except SessionLost:
             pass

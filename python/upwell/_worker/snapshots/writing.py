@@ -8,7 +8,8 @@ import pickle
 import time
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell import _native
+from upwell import _errors, _native
+from upwell._worker.snapshots import references
 from upwell._worker.snapshots.machines import Machines, Needs
 
 if TYPE_CHECKING:
@@ -26,6 +27,8 @@ NOT_KEPT = "the node has not kept the last ones, as happens when disks are nearl
 _OUTCOME_TICK_S = 0.005
 _REBASE_RATIO = 0.5
 """A new base is begun once the changes come to this much of the old."""
+_SIBLING_PATIENCE_S, _HASTY_PATIENCE_S = 20.0, 0.2
+"""How long an image waits for the reference that a sibling is making, and how long if an output waits for it."""
 
 
 class Header(NamedTuple):
@@ -48,10 +51,13 @@ class Header(NamedTuple):
     base: bytes = b""
     files: Saved | None = None
     """Those of its own that it carries."""
+    reference: bytes = b""
+    """The sibling's image from which the base is a difference."""
 
 
 class Base(NamedTuple):
-    """A whole image. The later ones have only the pages that it lacks, so there are never more than two to keep."""
+    """A whole image. The later ones have only the pages that it lacks, so there are never more than two to keep,
+    besides the reference that siblings share."""
 
     ref: ObjectRef[Any]
     contents: bytes
@@ -69,29 +75,44 @@ class Writing:
         self.machines = Machines(session)
         self._session = session
         self._capturer = capturer
+        self._reference: references.Reference | None = None
+        self._is_first = True
         self._tried = b""
-        """The requirements of the last image that was tried."""
+        """The requirements of the last image that was tried, here or by a sibling."""
+
+    def earlier(self) -> list[bytes]:
+        """The indexes of the images whose pages the next need not repeat."""
+        return [self.base.contents, *([self._reference.contents] if self._reference else [])] if self.base else []
 
     def finish(
-        self, writer: ImageWriter, file: int, header: Header, refs: list[ObjectRef[Any]], needs: Needs
+        self,
+        writer: ImageWriter,
+        file: int,
+        header: Header,
+        refs: list[ObjectRef[Any]],
+        needs: Needs,
+        *,
+        is_awaited: bool,
     ) -> tuple[float, bool]:
         """Returns what it has cost, and whether it was whole."""
         base, is_sent = self.base, False
         try:
+            name = base.ref if base else self._name_base(writer, header, is_awaited)
             written = writer.wait()
-            is_whole = base is None or not written.needs
+            is_whole = base is None
             with mmap.mmap(file, written.size, prot=mmap.PROT_READ) as image:
                 cost_s = writer.pause_s + written.cpu_s + written.size * COPY_COST_S_PER_BYTE
-                if is_whole or written.requirements != self._tried:
-                    cost_s += _native.try_image([image] if is_whole else [image, *self._bytes_of_base()])
+                kept = [*([] if is_whole else [name]), *([self._reference.ref] if self._reference else [])]
+                if not written.needs_as_much_as(self._tried):
+                    cost_s += _native.try_image([image, *images_of(self._session, kept)])
                     self._tried = written.requirements
                 if objection := self.machines.objection(written.requirements, needs):
                     raise Declined(objection)
-                if base is None or is_whole:
-                    base = Base(self._capturer.name_base(), written.index, written.size)
-                stream = pickle.dumps(header._replace(requirements=written.requirements, base=base.ref._id))
-                state: Any = TAG, [stream], [] if is_whole else [image], [*refs, base.ref]
-                self._capturer.end(state, (base.ref, (0, [b""], [image], [])) if is_whole else None)
+                base = base or Base(name, written.index, written.size)
+                reference = self._reference.ref._id if self._reference else b""
+                header = header._replace(requirements=written.requirements, base=name._id, reference=reference)
+                state: Any = TAG, [pickle.dumps(header)], [] if is_whole else [image], list({*refs, *kept, name})
+                self._capturer.end(state, (name, (0, [b""], [image], [])) if is_whole else None)
                 is_sent = True
         finally:
             os.close(file)
@@ -100,13 +121,31 @@ class Writing:
             is_kept = await_outcome(self._capturer)
         if not is_kept:
             raise RuntimeError(NOT_KEPT)
-        self.base = base if is_whole or written.size < _REBASE_RATIO * base.size_bytes else None
+        whole_bytes = max(base.size_bytes, self._reference.size_bytes if self._reference else 0)
+        self.base = base if is_whole or written.size < _REBASE_RATIO * whole_bytes else None
+        if self.base is None and base.size_bytes >= _REBASE_RATIO * whole_bytes:
+            self._reference = None
+        self._is_first = False
         return cost_s, is_whole
 
-    def _bytes_of_base(self) -> list[Any]:
-        assert self.base is not None
-        payload: Any = self._session.get([self.base.ref], None)[0]
-        return list(payload[2])
+    def _name_base(self, writer: ImageWriter, header: Header, is_awaited: bool) -> ObjectRef[Any]:
+        """Gives the writer a reference, if there is one."""
+        name, found = self._capturer.name_base(), self._reference.ref if self._reference else None
+        if not writer.awaits_reference:
+            found = None
+        elif self._is_first:
+            patience_s = _HASTY_PATIENCE_S if is_awaited else _SIBLING_PATIENCE_S
+            found = references.find(self._session, header.job, header.subject, name, patience_s)
+        self._reference = references.give(self._session, found, writer) if found else None
+        self._tried = self._tried or (self._reference.requirements if self._reference else b"")
+        return name
+
+
+def images_of(session: Session, bases: list[ObjectRef[Any]]) -> list[Any]:
+    values: list[Any] = session.get(bases, None) if bases else []
+    for value in filter(_errors.is_error, values):
+        raise _errors.exception_of(value)
+    return [image for value in values for image in value[2]]
 
 
 def await_outcome(capturer: Capturer) -> bool:

@@ -10,7 +10,7 @@ use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Reach, Reco
 use super::actor::Host;
 use super::attempt::Attempt;
 use super::blame::{Blame, Testimony};
-use super::checkpoints::{Drafts, Effort, Pacer, fallbacks};
+use super::checkpoints::{Drafts, Effort, Pacer, References, fallbacks};
 use super::divergence::Replay;
 use super::interruptions::FAREWELL_TIMEOUT;
 use super::lateness::{self, Lateness};
@@ -47,6 +47,7 @@ pub(crate) struct Executor {
     dormant: Map<TaskId, Lines>,
     checkpoints: Pacer,
     pub drafts: Drafts,
+    pub references: References,
     /// The workers that are loading a task's savepoint.
     pub restoring: Map<SessionId, TaskId>,
     pub testimony: Testimony,
@@ -83,6 +84,7 @@ impl Executor {
             dormant: Map::default(),
             checkpoints: Pacer::default(),
             drafts: Drafts::default(),
+            references: References::default(),
             restoring: Map::default(),
             testimony: Testimony::default(),
             findings: Map::default(),

@@ -316,6 +316,13 @@ impl Desk<'_> {
                 self.executor.drafts.end(cx, self.ledger, self.keeper, (id.session, lease), capture.map(|it| *it));
                 captures::advance(cx, self.ledger, self.keeper, self.executor, id.session)
             }
+            Op::FindReference { kind, proposed } => {
+                let (executor, number) = (&mut *self.executor, id.number);
+                let found =
+                    executor.references.find(self.ledger.tables(), &executor.drafts, kind, (proposed, id.session));
+                let identity = found.map(|id| Reply::Identity { number, id, replaying: false });
+                cx.reply(id.session, identity.unwrap_or(Reply::Ready { number, indices: Vec::new() }));
+            }
             Op::Restored => {
                 captures::handle_restored(cx, self.ledger, self.keeper, self.executor, self.interruptions, id.session)
             }

@@ -140,6 +140,7 @@ impl Player {
             Op::AwaitRoom { .. } | Op::IsCall(_) | Op::KeepGpus(_) | Op::MayRecord(_) => {
                 self.reply(Reply::Ready { number, indices: Vec::new() })
             }
+            Op::FindReference { proposed: id, .. } => self.reply(Reply::Identity { number, id, replaying: false }),
             Op::Describe => self.reply(Reply::Cluster { number, nodes: Vec::new(), shards: Vec::new() }),
             Op::Branch(branch) => self.cursor(within).into_iter().for_each(|cursor| cursor.branch = branch),
             Op::Finish(finish) => within.into_iter().for_each(|task| self.finish(task, finish.clone())),
