@@ -19,6 +19,7 @@ from upwell._recording import site_of
 from upwell._serialization import detached, dumps
 from upwell._submission import unpack
 from upwell._worker import failures, noise
+from upwell._worker.inputs import appends
 from upwell._worker.items import SavedItems, Streamed
 from upwell._worker.results import FAILED, results_of
 from upwell.exceptions import TaskCancelledError
@@ -63,6 +64,8 @@ class Performance:
 
     async def perform(self, find_function: Callable[[], Callable[..., Any]]) -> Outcome:
         """A retry is the same step going on, so what it submits is new, and a replay repeats every attempt."""
+        if appends.has_threads:
+            appends.note_step()
         if failed := next(filter(_errors.is_error, [self._args, *self._needed]), None):
             return [_errors.inherited(self.label, failed)] * self._returns, FAILED
         retries = self.manner.retries

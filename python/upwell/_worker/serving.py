@@ -29,7 +29,7 @@ from upwell._recording import told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, noise, randomness
 from upwell._worker.actors import HostedActor
-from upwell._worker.inputs import made, maps, outside, owned, queues
+from upwell._worker.inputs import appends, made, maps, outside, owned, queues
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -209,6 +209,8 @@ class Worker:
                     function = process.actor.method(label)
                     if maps.paths:
                         maps.begin_call()
+                    if appends.has_threads:
+                        appends.note_step()
                     if process.actor.midway is not None:
                         function, args = process.actor.go_on, pickle.dumps((label,))
                 if "torch" in sys.modules:

@@ -1,5 +1,4 @@
-# Bug F123: open.
-# Symptom: "rows: got b'aababc', expected"
+# Bug F123: fixed.
 """An async actor's calls each have a library's thread add a row to a file. Its replay adds them
 again. Right: each is there once."""
 

@@ -7,6 +7,7 @@ from typing import Any
 from upwell._native import Recorder
 from upwell._recording import told
 from upwell._worker.inputs import (
+    appends,
     branches,
     clocks,
     commands,
@@ -58,3 +59,4 @@ def restore(saved: Any) -> None:
     if timeline:
         Recorder.restore_timeline(timeline)
     told.update(places)
+    appends.begin_afresh()

@@ -17,7 +17,7 @@ from upwell._native import Recorder
 from upwell._process import process
 from upwell._recording import site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import locks, sites, thread_names
+from upwell._worker.inputs import appends, locks, sites, thread_names
 
 if TYPE_CHECKING:
     from upwell._native import Branch
@@ -91,6 +91,7 @@ def _follow_threads() -> None:
         if not self.name.startswith("upwell") and (branch := start("thread", shares_work=True)):
             branches[id(self)], vars(self)["upwell_step"] = branch, branch.step
             locks.begin(sys._getframe(1))
+            appends.note_thread()
         try:
             real_start(self)
         finally:

@@ -33,6 +33,7 @@ from upwell._worker.inputs import (
     made,
     outside,
     owned,
+    pid_names,
     questions,
     raw_files,
     sites,
@@ -139,11 +140,11 @@ def _open_object(
         file = locations.present_path(file)
     if opener is None and (asker := outside.asker()):
         opener = functools.partial(open_descriptor, *asker)
+    elif opener is None and mode.strip("rbt") and outside.is_stray():
+        opener = _open_stray
     if buffering == -1 and (opener or handles.find(file)):  # Otherwise it follows the file system.
         buffering = io.DEFAULT_BUFFER_SIZE
     opened = _real_open(file, mode, buffering, encoding, errors, newline, closefd, opener)
-    if opener is None and type(file) is not int and opened.writable():
-        outside.note_stray_change()
     buffered = getattr(opened, "buffer", opened)
     raw: Any = getattr(buffered, "raw", buffered)
     handle = handles.by_descriptor.get(raw.fileno()) if opener or type(file) is int else None
@@ -181,6 +182,21 @@ def _open_bare(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None =
     return descriptor
 
 
+def _open_stray(file: Any, flags: int) -> int:
+    outside.note_stray_change()
+    if not (path := outside.path_of(file)) or not questions.is_logged(path, Author.PACKAGE, is_change=True):
+        return _fresh(open_for_real(file, flags, 0o666))
+    made.note(path)
+    with unrecorded():
+        descriptor = _fresh(open_for_real(owned.follow(file, path), flags, 0o666))
+        first = _describe(descriptor, path, is_change=True)
+        if first.size_bytes is not None:
+            owned.note_opening(owned.find(path), flags, is_afresh=first.is_afresh(flags))
+    if first.size_bytes is not None and owned.is_log(flags):
+        Handle(descriptor, path, flags, first.token)
+    return descriptor
+
+
 def past_contents(frame: FrameType, author: Author, path: str) -> bytes | None:
     """Records a file that native code is about to read. Returns what it held the first time, if that has changed."""
     descriptor = open_descriptor(frame, author, path, os.O_RDONLY | os.O_NONBLOCK)
@@ -204,11 +220,13 @@ def open_descriptor(
         return _fresh(open_for_real(file, flags, mode, dir_fd=dir_fd))
     if flags & os.O_CREAT:
         made.note(path)
+        outside.note_stray_change()
     if is_process:  # A replay has another PID.
         path = path.replace(f"/proc/{getpid()}/", "/proc/self/")
     asks = bool(flags & os.O_EXCL) or not is_change or flags & _TALLYING == _TALLYING
+    name = pid_names.first_name(frame, path) if is_change and author is Author.PACKAGE else path
     request = Request(
-        sites.at(frame, "open", path, flags),
+        sites.at(frame, "open", name, flags),
         path,
         asks=asks,
         changes=is_change,

@@ -24,7 +24,7 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._process import thread
 from upwell._recording import recall, record, site_of, unrecorded
-from upwell._worker.inputs import disks, fresh_maps, large_files, maps, markers, outside, owned
+from upwell._worker.inputs import appends, disks, fresh_maps, large_files, maps, markers, outside, owned
 from upwell._worker.inputs.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -127,7 +127,8 @@ class Handle:
         """The file has gone, which a replay need not mind. This comes before whatever needs it all the same."""
         self.first_inode = self.inode
         self._name, self._flags, self._token, self._is_real = path, flags, token, is_real
-        self._reads, self._writes, self._others = (site_of(kind, path) for kind in ("read", "write", "use"))
+        name = owned.first_names.get(path, path)
+        self._reads, self._writes, self._others = (site_of(kind, name) for kind in ("read", "write", "use"))
         if markers.is_shown(path):
             for site in self._reads, self._writes, *(self._others ^ use for use in range(_OTHER_USES)):
                 Recorder.discard(site)
@@ -316,6 +317,8 @@ class Handle:
         if not Recorder.is_recording() and not self._is_complete:
             outside.note_stray_change()
             self._go_live(may_create=True)
+            if self._flags & os.O_APPEND and outside.is_stray():
+                return self._note_appended(appends.append(self.descriptor, self._name, data))
             return self._note_appended(write(self.descriptor, data))
         if not self._is_author:
             return self._write_once(data)
@@ -374,18 +377,18 @@ class Handle:
     def _write_once(self, data: Any) -> int:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
         request, has_news = None, self.is_trace and (Recorder.usage() or (1,))[0]
-        appends = bool(self._flags & os.O_APPEND)
-        is_line = appends and not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
+        is_append = bool(self._flags & os.O_APPEND)
+        is_line = is_append and not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
         while self._logged_bytes <= self._total_bytes:
-            if not (request := Request(self._writes, self._name, changes=not is_line, appends=appends)).is_logged:
+            if not (request := Request(self._writes, self._name, changes=not is_line, appends=is_append)).is_logged:
                 break
             past: _Written = request.outcome()
             is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
             self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
             self._last, self._may_have_tail = (_writer(), past), not self.is_lost
             # An earlier recovery on this machine may have made the append again.
-            self._is_redone = self.is_lost and not (appends and fstat(self.descriptor).st_size >= past.position)
-            if appends and not self._is_redone:
+            self._is_redone = self.is_lost and not (is_append and fstat(self.descriptor).st_size >= past.position)
+            if is_append and not self._is_redone:
                 lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
         if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
             count = _write_logged(self.descriptor, data[:count]) if self._is_redone else count

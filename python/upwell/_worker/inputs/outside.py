@@ -226,15 +226,26 @@ def asker(depth: int = 1) -> tuple[FrameType, Author] | None:
     return (caller, Author.USER) if any(part in frame.f_code.co_filename for part in _RUNNERS) else None
 
 
-def note_stray_change() -> None:
-    """For a stand-in. A library's thread may outlive the step that started it, and then has no tape. A replay of a
-    plain actor's calls would have it make its changes again, so the next reply is given a checkpoint."""
-    if not process.actor or process.actor.overlap or threading.get_ident() == threading.main_thread().ident:
-        return
+def is_stray() -> bool:
+    """Whether this is a library's thread in an actor, which has outlived its step and so has no tape."""
+    if not process.actor or threading.get_ident() == threading.main_thread().ident:
+        return False
     is_paused = Recorder.set_paused(False)
     Recorder.set_paused(is_paused)
-    if not is_paused and not Recorder.is_recording() and not sites.is_importing(sys._getframe()):
+    return not is_paused and not Recorder.is_recording() and not sites.is_importing(sys._getframe())
+
+
+def note_stray_change() -> None:
+    """For a stand-in. A replay of a plain actor's calls would have such a thread make its changes again, so the next
+    reply is given a checkpoint. So it is if the thread still has a tape, since it may go on from there without one."""
+    actor = process.actor
+    if actor and not actor.overlap and (is_stray() or _is_librarys_branch()):
         Noise.note()
+
+
+def _is_librarys_branch() -> bool:
+    current = threading.current_thread()
+    return "upwell_step" in vars(current) and here.strand is None and Recorder.is_recording() and current.daemon
 
 
 def path_of(argument: Any) -> str | None:

@@ -35,6 +35,8 @@ appended: dict[str, int] = {}
 One that holds more than the job has added is a log that others share."""
 unique: set[str] = set()
 """Its temporary files and folders. Whatever has one of these names, on any machine, is from an attempt of this job."""
+first_names: dict[str, str] = {}
+"""Of those that are named by a PID."""
 _removed: set[str] = set()
 """The log says that the job removed these, but what is here is another's."""
 _is_in_use = False
@@ -62,7 +64,7 @@ def end_task() -> None:
     OwnFiles.end_task()
     if _is_in_use:
         _is_in_use, _forked_ns, starts_over = False, None, False
-        for noted in rebuilt, displaced, appended, unique, _removed:
+        for noted in rebuilt, displaced, appended, unique, first_names, _removed:
             noted.clear()
 
 
