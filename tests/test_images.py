@@ -78,7 +78,7 @@ def test_a_process_that_has_opened_a_gpu_is_declined_at_once(tmp_path):
         import socket
         other, gpu = socket.socket(), open("/dev/nvidia0", "w")
         try:
-            capture_image(os.memfd_create("image"))
+            capture_image(memory_file("image"))
         except SnapshotDeclined as declined:
             print(declined, declined.is_passing)
     """

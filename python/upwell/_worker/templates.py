@@ -19,6 +19,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from upwell._launch import FALLBACK_PATH
+from upwell._native import memory_file
 
 REQUEST = struct.Struct("<Q")
 """For one worker, with the variables that have this hash. 0 is for none."""
@@ -62,7 +63,7 @@ class Origin:
 
     def report(self, variables: dict[str, str]) -> None:
         assert self.mailbox
-        with open(os.memfd_create("variables"), "w+") as file:
+        with open(memory_file("variables"), "w+") as file:
             json.dump(expand(variables), file)
             file.seek(0)
             socket.send_fds(self.mailbox, [REQUEST.pack(self.key)], [file.fileno()])

@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
-from upwell._native import ObjectRef, Performer, Session
+from upwell._native import ObjectRef, Performer, Session, memory_file
 from upwell._objects import get, value_of
 from upwell._recording import unrecorded
 from upwell._serialization import dumps
@@ -122,6 +122,6 @@ def reopen(path: str, contents: Contents, flags: int) -> int:
         os.close(descriptor)
     if contents.copy is None:
         raise pickle.UnpicklingError(f"{path} has been replaced since it was opened")
-    with io.BufferedWriter(io.FileIO(os.memfd_create("stand-in"), "w")) as draft:
+    with io.BufferedWriter(io.FileIO(memory_file("stand-in"), "w")) as draft:
         draft.write(get(contents.copy) if isinstance(contents.copy, ObjectRef) else contents.copy)
         return os.open(f"/proc/self/fd/{draft.fileno()}", flags)

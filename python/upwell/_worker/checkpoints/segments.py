@@ -15,6 +15,7 @@ import sys
 import time
 from typing import Any
 
+from upwell._native import memory_file
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import owned
@@ -104,7 +105,7 @@ def adopt(path: str, size_bytes: int) -> bool:
 
 def make_again(path: str, data: Any, position: int) -> mmap.mmap:
     """It has its full size only once it has its contents."""
-    descriptor = os.memfd_create("trial") if is_trial else _open_own(path)
+    descriptor = memory_file("trial") if is_trial else _open_own(path)
     with io.BufferedRandom(io.FileIO(descriptor, "r+")) as file:
         file.write(data)
         file.truncate()

@@ -18,7 +18,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from upwell._native import Performer, Recorder, Session
+from upwell._native import Performer, Recorder, Session, memory_file
 from upwell._process import process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import clocks, entropy, fresh_maps, outside
@@ -64,7 +64,7 @@ class _Region(NamedTuple):
 class _View:
     def __init__(self, region: _Region, content: bytearray) -> None:
         self.region, self.size_bytes, self._content = region, len(content), bytearray(content)
-        self._memory = io.FileIO(os.memfd_create("view"), "r+")
+        self._memory = io.FileIO(memory_file("view"), "r+")
         self._memory.truncate(region.size_bytes)
         self._memory.write(content)
         self._present = mmap.mmap(self._memory.fileno(), region.size_bytes, access=mmap.ACCESS_READ)

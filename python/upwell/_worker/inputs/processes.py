@@ -17,7 +17,7 @@ import sys
 import weakref
 from typing import Any
 
-from upwell._native import Recorder, Tape
+from upwell._native import Recorder, Tape, memory_file
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import (
@@ -74,7 +74,7 @@ def _adapt_processes(module: Any) -> None:
         is_users = sites.is_by(sys._getframe(1), sites.Author.USER) and "run" not in vars(self)
         if not is_users or not (branch := branches.start("process")):
             return real(self)  # type: ignore[no-any-return]
-        past, file = branches.run_as(branch, _recall), io.FileIO(os.memfd_create("tape"))
+        past, file = branches.run_as(branch, _recall), io.FileIO(memory_file("tape"))
         path = None if past else f"/proc/{os.getpid()}/fd/{file.fileno()}"
         self.run = functools.partial(_run, self, past, path, disks.remade())
         try:

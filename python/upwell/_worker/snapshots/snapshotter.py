@@ -467,7 +467,7 @@ class Snapshotter:
         """`left` are descriptors that hooks will replace."""
         earlier, streams = self._writing.earlier(), standard_streams()
         with contextlib.ExitStack() as stack:
-            file = os.memfd_create("snapshot")
+            file = _native.memory_file("snapshot")
             stack.callback(os.close, file)
             holdings = self.capturer.suspend()
             outcome = None

@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from upwell._native import memory_file
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.inputs import disks, handles, native_reads
@@ -43,7 +44,7 @@ class Wanted(NamedTuple):
 
 @functools.cache
 def _empty_file() -> str:
-    return f"/proc/self/fd/{os.memfd_create(_MISSING)}"
+    return f"/proc/self/fd/{memory_file(_MISSING)}"
 
 
 def _find_near(path: str, identity: Identity) -> str | None:
