@@ -15,7 +15,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: build check test test-tools lint test-rust test-together test-alone test-deployment test-wheel chaos ordinary
-.PHONY: first-release demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools
+.PHONY: first-release python-tools test-pythons demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
@@ -23,6 +23,8 @@ build: .venv/built
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 PYTEST = $(BIN)/python -m pytest -ra
 CORES := $(shell nproc)
+# Three builds run at once.
+test check: export CARGO_BUILD_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
 # Each line has the machine to itself: first what computes, then what mostly waits, then what is timed.
 test:
@@ -53,6 +55,31 @@ test-rust: .venv/build-tools rust-tools
 OLDEST_RAY := 2.53.0
 NEWEST_RAY := 2.61.0
 test-tools: build .venv/dev-tools system-tools first-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
+
+# The tests of recovery on the oldest and the newest Python, which micromamba fetches.
+OTHER_PYTHONS ?= 3.10 3.14
+test-pythons: python-tools
+	$(SIDE_BY_SIDE) $(OTHER_PYTHONS:%=test-python-%)
+
+test-python-%:
+	build/pythons/$*/bin/python -m pytest -ra --numprocesses $(shell echo $$(( ($(CORES) + 2) / 3 ))) \
+		-m "not alone" $(RECOVERY_TESTS)
+
+# PyTorch and JAX would take 5 GB for each.
+RECOVERY_TESTS := tests/recovery tests/test_bytecode.py tests/test_pythons.py --ignore tests/recovery/test_equal_values.py \
+	-k "not torch and not jax"
+RECOVERY_PACKAGES := aiohttp "gymnasium[mujoco]" httpx matplotlib pandas psutil pytest pytest-timeout pytest-xdist \
+	requests scikit-learn
+python-tools: .venv/dev-tools $(OTHER_PYTHONS:%=build/pythons/%/bin/python)
+	rm -rf build/pythons/wheels
+	env -u PYO3_PYTHON CARGO_PROFILE_RELEASE_DEBUG=false CARGO_PROFILE_RELEASE_LTO=off $(BIN)/maturin build --release \
+		--locked --target-dir target/pythons --out build/pythons/wheels --interpreter $(filter build/%,$^)
+	for version in $(OTHER_PYTHONS); do $(BIN)/uv pip install --quiet --python build/pythons/$$version/bin/python \
+		--constraint $(PINS) --reinstall-package upwell build/pythons/wheels/*-cp$$(echo $$version | tr -d .)-*.whl \
+		$(RECOVERY_PACKAGES) || exit; done
+
+build/pythons/%/bin/python:
+	micromamba create --quiet --yes --prefix $(CURDIR)/build/pythons/$* --channel conda-forge python=$*
 
 # Its wheel, built once from this repository's history, for the tests of upgrades.
 first-release: .venv/build-tools
