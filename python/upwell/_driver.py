@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from upwell import _environments, _options
+from upwell import _environments, _labels, _options
 from upwell._code import planters
 from upwell._embedded import EmbeddedNode, Size
 from upwell._native import ObjectRef, Session, running_here
@@ -54,6 +54,8 @@ class Driver(Mapping[str, Any]):
 
     def __init__(self, address: str, program: Program, node: EmbeddedNode | None, log_to_driver: bool) -> None:
         self.attachment = Attachment(Session.driver(address), program)
+        if node is None:
+            _check_python(self.attachment.session)
         self.address_info = _address_info(address, self.attachment)
         self.attachment.session.name_program(program_name(sys.argv[0] if sys.argv else ""))
         self._node = node
@@ -128,6 +130,16 @@ class ScriptConnection(Driver):
     def __init__(self, attachment: Attachment) -> None:
         self.attachment = attachment
         self.address_info = _address_info("auto", attachment)
+
+
+def _check_python(session: Session) -> None:
+    """Code travels as bytecode, and another minor version's would crash the workers."""
+    ours = "{}.{}".format(*sys.version_info)
+    if others := {node["labels"].get(_labels.PYTHON, ours) for node in session.describe() if node["alive"]} - {ours}:
+        session.close()
+        raise ConnectionError(
+            f"The cluster runs Python {min(others)}, and this is Python {ours}. Use the same minor version everywhere."
+        )
 
 
 def _address_info(address: str, attachment: Attachment) -> dict[str, Any]:

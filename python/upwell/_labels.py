@@ -10,6 +10,7 @@ Constraint = tuple[str, list[str] | None, bool]
 
 IP = "upwell/ip"
 FOUNDER = "upwell/founder"
+PYTHON = "upwell/python"
 HEAD_RESOURCE = "node:__internal_head__"
 
 _WORD = r"[a-zA-Z0-9](?:[a-zA-Z0-9_.-]{0,61}[a-zA-Z0-9])?"

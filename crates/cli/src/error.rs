@@ -15,6 +15,8 @@ pub enum Error {
     NothingLeft(PathBuf),
     #[error("--durability, --copies and --retention-s are chosen by the node that founds a cluster, not with --join")]
     CharterWhenJoining,
+    #[error("the cluster runs Python {theirs}, and this is Python {ours}; every machine needs the same minor version")]
+    OtherPython { theirs: String, ours: String },
     #[error("this machine has too few free ports for {0} more nodes")]
     NoPorts(usize),
     #[error("node {number} exited while starting. The end of its log:\n{log}")]

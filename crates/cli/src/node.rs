@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use upwell_client::Viewing;
 use upwell_link::{Address, Fingerprint, KEY_FILE_VARIABLE, Key, tls::Tls};
-use upwell_protocol::{Awaited, Charter, Durability, Resources, SPOT_LABEL};
+use upwell_protocol::{Awaited, Charter, Durability, PYTHON_LABEL, Resources, SPOT_LABEL, View};
 use upwell_runtime::{Listening, Options};
 use upwell_watch::Site;
 
@@ -51,6 +51,9 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     let (key, dir) = key_and_dir(args, listen.port())?;
     upwell_runtime::check_folder(&dir)?;
     check_welcome(&contacts, &key)?;
+    if !upwell_runtime::has_record(&dir) {
+        check_python(&contacts, &key, python)?;
+    }
     // An empty folder cannot show that there is no cluster yet, but a key can show that there is one.
     let has_lost_its_cluster = founds && !args.found && key.has_founded() && !upwell_runtime::has_record(&dir);
     let installed = (args.join.is_none() || args.dir.is_none()).then(|| key.install()).transpose()?;
@@ -120,9 +123,23 @@ fn check_welcome(contacts: &[SocketAddr], key: &Key) -> Result<(), Error> {
     refusals.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()).map_or(Ok(()), |refusal| Err(refusal.into()))
 }
 
+/// A folder that has been in the cluster knows its Python itself.
+fn check_python(contacts: &[SocketAddr], key: &Key, python: &Python) -> Result<(), Error> {
+    let tls = Tls::new(key);
+    let ask = |contact: &SocketAddr| upwell_client::status(*contact, &tls, Viewing::Always, CONTACT_TIMEOUT).ok();
+    let view = contacts.iter().find_map(|contact| ask(contact)?.status.view);
+    match view.iter().flat_map(View::living_nodes).find_map(|node| node.labels.get(PYTHON_LABEL)) {
+        Some(theirs) if *theirs != python.version => {
+            Err(Error::OtherPython { theirs: theirs.clone(), ours: python.version.clone() })
+        }
+        _ => Ok(()),
+    }
+}
+
 fn common_options(args: &Node, key: Key, python: &Python) -> Options {
     let share = Share::new(&args.size, 1);
     let mut labels = args.labels.clone().unwrap_or_default();
+    labels.insert(PYTHON_LABEL.to_owned(), python.version.clone());
     labels.extend(args.spot.then(|| (SPOT_LABEL.0.to_owned(), SPOT_LABEL.1.to_owned())));
     Options {
         dir: None,

@@ -7,6 +7,8 @@ pub struct Python {
     pub executable: PathBuf,
     /// The package's `_launch/__init__.py`.
     pub launcher: PathBuf,
+    /// Such as "3.12".
+    pub version: String,
 }
 
 impl Python {

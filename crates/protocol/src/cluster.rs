@@ -61,6 +61,9 @@ pub struct NodeInfo {
 /// The label, under Ray's name, by which a node says that its machine may be taken away together with many others.
 pub const SPOT_LABEL: (&str, &str) = ("ray.io/market-type", "spot");
 
+/// The minor version of Python that a node's workers run. Code travels as bytecode, so a cluster has only one.
+pub const PYTHON_LABEL: &str = "upwell/python";
+
 impl NodeInfo {
     /// A node that is not on a spot machine is *steady*.
     pub fn is_spot(&self) -> bool {

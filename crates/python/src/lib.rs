@@ -78,7 +78,9 @@ mod _native {
     #[pyfunction]
     fn main(py: Python, argv: Vec<OsString>, launcher: PathBuf) -> PyResult<i32> {
         let executable = py.import("sys")?.getattr("executable")?.extract()?;
-        let python = upwell_cli::Python { executable, launcher };
+        let version = py.import("sys")?.getattr("version_info")?;
+        let version = format!("{}.{}", version.get_item(0)?, version.get_item(1)?);
+        let python = upwell_cli::Python { executable, launcher, version };
         Ok(py.detach(|| upwell_cli::main(argv, python)))
     }
 

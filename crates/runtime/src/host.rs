@@ -6,7 +6,7 @@ use std::os::fd::BorrowedFd;
 use std::os::unix::net::UnixListener;
 
 use upwell_link::{tls::Tls, unix};
-use upwell_protocol::NodeId;
+use upwell_protocol::{NodeId, PYTHON_LABEL};
 
 use crate::disk::Folder;
 use crate::os::{self, process::Process, signals};
@@ -38,6 +38,9 @@ impl Host {
             (None, Some(id)) => id,
             (None, None) => NodeId(os::random()? as u32),
         };
+        if let Some((folder, version)) = folder.as_ref().zip(options.labels.get(PYTHON_LABEL)) {
+            folder.claim_for_python(version)?;
+        }
 
         let cannot_listen = |address: String| move |source| Error::Listen { address, source };
         let tcp = folder.as_ref().map(|_| listen(options.listen)).transpose();

@@ -73,6 +73,11 @@ pub enum Error {
         "{dir} has the data of the cluster {found}, not of {wanted}; use that one's key, or give this node another folder"
     )]
     OtherCluster { dir: PathBuf, found: String, wanted: upwell_link::Fingerprint },
+    #[error(
+        "{dir} holds code for Python {found}, and this is Python {wanted}; run it with Python {found}, or start a new \
+         cluster in an empty folder"
+    )]
+    OtherPython { dir: PathBuf, found: String, wanted: String },
     #[error("{dir} belongs to node {found}, not to node {wanted}; give each node a folder of its own")]
     WrongFolder { dir: PathBuf, found: NodeId, wanted: NodeId },
     #[error(

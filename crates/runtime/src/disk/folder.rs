@@ -1,5 +1,6 @@
-//! The layout of a node's folder: `id`, `fingerprint`, `log/`, `coordinator/` and `blobs/`.
+//! The layout of a node's folder: `id`, `fingerprint`, `python`, `log/`, `coordinator/` and `blobs/`.
 
+use std::fmt::Display;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use crate::{Error, os};
 
 pub const LOG_FOLDER: &str = "log";
 const FINGERPRINT_FILE: &str = "fingerprint";
+const PYTHON_FILE: &str = "python";
 const PARTS: [&str; 3] = [LOG_FOLDER, "coordinator", "blobs"];
 /// One that is damaged may well be another valid ID.
 const ID_COPIES: usize = 3;
@@ -71,12 +73,24 @@ impl Folder {
 
     /// Refuses a folder that has the data of another cluster, whose nodes this one would wait for in vain.
     pub fn claim_for(&self, cluster: Fingerprint) -> Result<(), Error> {
-        let path = self.path.join(FINGERPRINT_FILE);
-        let (ours, text) = (fingerprint_text(cluster), fs::read_to_string(&path).unwrap_or_default());
+        let refusal = |found| Error::OtherCluster { dir: self.path.clone(), found, wanted: cluster };
+        self.mark(FINGERPRINT_FILE, cluster, refusal)
+    }
+
+    /// Refuses a folder that has another Python's bytecode, which would crash the workers.
+    pub fn claim_for_python(&self, version: &str) -> Result<(), Error> {
+        let refusal = |found| Error::OtherPython { dir: self.path.clone(), found, wanted: version.to_owned() };
+        self.mark(PYTHON_FILE, version, refusal)
+    }
+
+    /// A folder that has data keeps the first value that it was given.
+    fn mark(&self, file: &str, value: impl Display, refusal: impl FnOnce(String) -> Error) -> Result<(), Error> {
+        let path = self.path.join(file);
+        let (ours, text) = (twice(value), fs::read_to_string(&path).unwrap_or_default());
         match text.split_once(' ') {
             _ if text == ours => Ok(()),
             Some((found, again)) if found == again && !PARTS.iter().all(|part| is_empty(&self.path.join(part))) => {
-                Err(Error::OtherCluster { dir: self.path.clone(), found: found.to_owned(), wanted: cluster })
+                Err(refusal(found.to_owned()))
             }
             _ => replace(&path, ours.as_bytes()).and_then(|()| sync_folder(&self.path)).at(&path),
         }
@@ -133,14 +147,14 @@ impl Drop for Folder {
     }
 }
 
-/// Twice, so that damage is not taken for another cluster.
-fn fingerprint_text(cluster: Fingerprint) -> String {
-    format!("{cluster} {cluster}")
+/// So that damage is not taken for another value.
+fn twice(value: impl Display) -> String {
+    format!("{value} {value}")
 }
 
 /// Whether this is the folder of a node of the cluster that is not running.
 pub fn is_vacant_folder_of(dir: &Path, cluster: Fingerprint) -> bool {
-    fs::read_to_string(dir.join(FINGERPRINT_FILE)).is_ok_and(|text| text == fingerprint_text(cluster))
+    fs::read_to_string(dir.join(FINGERPRINT_FILE)).is_ok_and(|text| text == twice(cluster))
         && File::open(dir).is_ok_and(|lock| lock.try_lock().is_ok() && lock.unlock().is_ok())
 }
 
@@ -161,7 +175,7 @@ pub fn check_folder(dir: &Path) -> Result<(), Error> {
     }
     let is_expected = |path: &Path| match path.file_name().and_then(|name| name.to_str()).unwrap_or_default() {
         "lost+found" | "running.json" => true,
-        "id" | "fingerprint" => has_id,
+        "id" | FINGERPRINT_FILE | PYTHON_FILE => has_id,
         "failures" => has_id || is_empty(path),
         name if PARTS.contains(&name) => is_empty(path),
         name if name.starts_with("abandoned-") => has_id,

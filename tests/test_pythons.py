@@ -1,0 +1,51 @@
+"""A cluster has one minor version of Python, since code is stored and sent as bytecode."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import upwell
+from support import PATIENCE_S, run_upwell, script
+
+OURS = "{}.{}".format(*sys.version_info)
+
+
+def test_a_driver_of_another_minor_version_is_refused_by_name(shared_cluster, monkeypatch):
+    with (
+        monkeypatch.context() as patched,
+        pytest.raises(ConnectionError, match=f"Python {OURS}, and this is Python 3.99"),
+    ):
+        patched.setattr(sys, "version_info", (3, 99, 0, "final", 0))
+        upwell.init(shared_cluster.address)
+    with upwell.init(shared_cluster.address):
+        assert upwell.get(upwell.put(1)) == 1
+
+
+def test_a_folder_of_another_minor_version_is_refused_by_name_and_left_as_it_is(own_cluster):
+    own_cluster.up(1, 1)
+    own_cluster.down()
+    node = Path(own_cluster.directory, "node-1")
+    assert (node / "python").read_text() == f"{OURS} {OURS}"
+    (node / "python").write_text("3.99 3.99")
+
+    def contents():
+        return {path: path.read_bytes() for path in node.rglob("*") if path.is_file()}
+
+    before, done = contents(), run_upwell("up", "--dir", own_cluster.directory)
+    assert done.returncode == 1 and f"code for Python 3.99, and this is Python {OURS}" in done.stderr
+    assert contents() == before
+
+
+def test_a_node_of_another_minor_version_cannot_join(shared_cluster, tmp_path):
+    program = """
+        import sys
+        from upwell import _launch, _native
+        sys.version_info = 3, 99, 0, "final", 0
+        sys.exit(_native.main(["upwell", *sys.argv[1:]], _launch.__file__))
+    """
+    key = Path(shared_cluster.directory, "cluster.key")
+    command = script(program, "node", "--dir", tmp_path / "node", "--join", shared_cluster.address, "--key-file", key)
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 1 and f"the cluster runs Python {OURS}, and this is Python 3.99" in done.stderr
