@@ -73,6 +73,40 @@ def test_sleeping_threads_and_event_loops_wake_on_a_machine_whose_clock_is_behin
     assert run(RESTORE, folder=tmp_path) == "42\n"
 
 
+def test_a_thread_that_was_about_to_sleep_wakes_on_a_machine_whose_clock_is_behind(tmp_path):
+    (tmp_path / "nap.c").write_text("""
+        #include <time.h>
+        #include <unistd.h>
+        volatile int has_read_clock;
+        void nap(void) {
+            struct timespec deadline;
+            pid_t process = getpid();
+            clock_gettime(CLOCK_MONOTONIC, &deadline);
+            for (has_read_clock = 1; getpid() == process;)
+                for (volatile int turn = 0; turn < 100000; turn++) {}
+            clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, 0);
+        }
+    """)
+    subprocess.run(["cc", "-shared", "-fPIC", "nap.c", "-o", "nap.so"], cwd=tmp_path, check=True)
+    program = """
+        import ctypes, threading
+
+        library = ctypes.CDLL("./nap.so")
+        (napper := threading.Thread(target=library.nap, daemon=True)).start()
+        while not ctypes.c_int.in_dll(library, "has_read_clock").value:
+            pass
+        with open("image", "wb") as out:
+            outcome = capture_image(out.fileno())
+        if isinstance(outcome, Resumed):
+            napper.join(10)
+            print(napper.is_alive())
+        else:
+            outcome.wait()
+    """
+    run(program, "unshare", "--map-root-user", "--fork", "--time", "--monotonic=1000000", folder=tmp_path)
+    assert run(RESTORE, folder=tmp_path) == "False\n"
+
+
 def test_a_process_that_has_opened_a_gpu_is_declined_at_once(tmp_path):
     program = """
         import socket

@@ -1,14 +1,18 @@
 //! The moment at which an image or a cut is taken, and to which a restored process comes back.
 
-use std::ptr;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use std::{ptr, thread};
 
 use crate::arch::Context;
 use crate::process::Settings;
 use crate::restore::Handover;
-use crate::threads::{Parked, Stopped, or_die};
+use crate::threads::{Parked, Stopped, or_die, owners};
 use crate::{cut, sys};
+
+const HARMLESS_JUMP_NS: i64 = 2_000_000_000;
+const LATE_RESTS_MS: [u64; 4] = [1, 4, 16, 64];
 
 static RESTORES: AtomicU32 = AtomicU32::new(0);
 
@@ -33,22 +37,41 @@ pub struct Moment {
 ///
 /// Neither may use the heap, not even for an error.
 pub fn hold(mut others: Stopped, mut during: impl FnMut(&Moment), on_restore: impl FnOnce()) -> Option<usize> {
+    let mut running = std::mem::take(&mut others.room_for_running);
     let mask = sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
     let (settings, me, paused_ns) = (Settings::read(), Parked::this_thread(ptr::null_mut()), sys::monotonic_ns());
     let first = others.choose_first(&me);
     let restored = me.suspend(|| during(&Moment { first_thread: first.context(), has_threads: others.carries_any() }));
+    let mut jump_ns = 0;
     if let Some(handover) = restored {
         RESTORES.fetch_add(1, SeqCst);
         on_restore();
         cut::watch::forget();
+        jump_ns = sys::monotonic_ns() - paused_ns;
         // SAFETY: this is the restored process, with the memory that it had, and `restore` gave that address.
         unsafe {
             or_die(settings.apply());
-            or_die(others.restart(handover, sys::monotonic_ns() - paused_ns));
+            or_die(others.restart(handover, jump_ns));
+            owners::rename(Handover::owners(handover), |id| others.new_id_of(id, &me));
             Handover::end_if_trial(handover);
         }
+        others.list_running(&mut running);
     }
     drop(others);
     sys::set_signal_mask(mask);
+    if jump_ns < -HARMLESS_JUMP_NS {
+        catch_late_deadlines(running, paused_ns, jump_ns);
+    }
     restored
+}
+
+/// A thread that was running may have read the old clock, and be on its way to wait for a time that is days away by
+/// the new one. So it is stopped again once it waits.
+fn catch_late_deadlines(mut running: Vec<usize>, was_ns: i64, jump_ns: i64) {
+    for rest_ms in LATE_RESTS_MS {
+        if !running.is_empty() {
+            thread::sleep(Duration::from_millis(rest_ms));
+            _ = Stopped::anywhere(&[], &(0..0)).map(|others| others.move_late_deadlines(&mut running, was_ns, jump_ns));
+        }
+    }
 }

@@ -5,7 +5,10 @@ use std::{ptr, slice};
 
 use crate::{Resumed, sys};
 
-/// It is followed by the numbers of the descriptors, the note, and then the length and the bytes of a chain's sequel.
+const MAX_OWNERS: usize = 1 << 16;
+
+/// It is followed by the numbers of the descriptors, the note, the length and the bytes of a chain's sequel,
+/// and then the count and the addresses of the owners of locks.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Handover {
@@ -22,18 +25,25 @@ pub struct Draft<'a> {
     pub descriptors: Vec<RawFd>,
     pub is_trial: bool,
     pub sequel: &'a [u8],
+    pub owners: &'a [usize],
 }
 
 impl Draft<'_> {
     pub fn bytes(note: &[u8], descriptors: &[RawFd], max_sequel_bytes: usize) -> usize {
-        size_of::<Handover>() + size_of_val(descriptors) + note.len() + size_of::<usize>() + max_sequel_bytes
+        size_of::<Handover>()
+            + size_of_val(descriptors)
+            + note.len()
+            + max_sequel_bytes
+            + (2 + MAX_OWNERS) * size_of::<usize>()
     }
 
     pub fn encode(&self, scaffold: &std::ops::Range<usize>) -> Vec<u8> {
         let header = [self.is_trial.into(), self.descriptors.len(), self.note.len(), scaffold.start, scaffold.len()];
         let descriptors = self.descriptors.iter().flat_map(|number| number.to_ne_bytes());
         let start: Vec<u8> = header.into_iter().flat_map(usize::to_ne_bytes).chain(descriptors).collect();
-        [&start, self.note, &self.sequel.len().to_ne_bytes(), self.sequel].concat()
+        let owners = &self.owners[..self.owners.len().min(MAX_OWNERS)];
+        let owners: Vec<u8> = [owners.len()].iter().chain(owners).flat_map(|word| word.to_ne_bytes()).collect();
+        [&start, self.note, &self.sequel.len().to_ne_bytes(), self.sequel, &owners].concat()
     }
 }
 
@@ -49,15 +59,25 @@ impl Handover {
         }
     }
 
-    /// The attachments of the deltas, and then the tip of their chain.
+    /// The attachments of the deltas, and then the tip of their chain. It is empty for an image alone.
     ///
     /// # Safety
-    /// As for `at`, and the process must have been restored from a chain.
+    /// As for `at`.
     pub unsafe fn sequel<'a>(address: usize) -> &'a [u8] {
         // SAFETY: `Draft::encode` laid it out so.
         unsafe {
             let length = Self::at(address).2.as_ptr_range().end.cast::<usize>();
             slice::from_raw_parts(length.add(1).cast(), length.read_unaligned())
+        }
+    }
+
+    /// # Safety
+    /// As for `at`.
+    pub unsafe fn owners(address: usize) -> impl Iterator<Item = usize> {
+        // SAFETY: `Draft::encode` laid them out so.
+        unsafe {
+            let count = Self::sequel(address).as_ptr_range().end.cast::<usize>();
+            (1..=count.read_unaligned()).map(move |place| count.add(place).read_unaligned())
         }
     }
 

@@ -142,13 +142,15 @@ unsafe fn replace_process(
         }
     };
     assert!(sequel.len() <= max_sequel_bytes);
+    let owners = staging.find_owners_of_locks()?;
     staging.redirect_vdso()?;
     if !is_trial {
         files.iter_mut().try_for_each(OpenedFile::settle)?;
     }
     let place_of_sockets = (!is_trial).then_some(&*manifest.requirements.directory);
     let descriptors = Reopened::open(&manifest.descriptors, &files, &own_descriptors, pass, place_of_sockets)?;
-    let handover = Draft { note, descriptors: descriptors.passed().collect(), is_trial, sequel: &sequel };
+    let handover =
+        Draft { note, descriptors: descriptors.passed().collect(), is_trial, sequel: &sequel, owners: &owners };
     let switch = staging.finish(&handover)?;
 
     // From here there is no way back.

@@ -14,6 +14,7 @@ use crate::image::{Manifest, OpenedFile, Region};
 use crate::maps::{self, Mapping};
 use crate::process::Bounds;
 use crate::sys::{PAGE_BYTES, syscall};
+use crate::threads::owners;
 
 /// Far from where programs, heaps, libraries and mimalloc's arenas are put.
 const FIRST_ZONE: usize = 0x2a00_0000_0000;
@@ -31,6 +32,8 @@ pub struct Staging<'a> {
     kernel_pages: Vec<Mapping>,
     /// Where each region is for now.
     places: Vec<usize>,
+    /// Each within one region.
+    filled: Vec<Range<usize>>,
 }
 
 /// The last step, ready to run.
@@ -51,7 +54,7 @@ impl<'a> Staging<'a> {
         let zone = reserve(scaffold_bytes + kernel_bytes + regions_bytes, &manifest.regions)?;
         let scaffold = zone.start..zone.start + scaffold_bytes;
         let mut place = scaffold.end + kernel_bytes;
-        let mut staging = Staging { manifest, zone, scaffold, kernel_pages, places: Vec::new() };
+        let mut staging = Staging { manifest, zone, scaffold, kernel_pages, places: Vec::new(), filled: Vec::new() };
         for region in &manifest.regions {
             staging.map_region(region, place, files)?;
             staging.places.push(place);
@@ -101,9 +104,24 @@ impl<'a> Staging<'a> {
             // SAFETY: it changes no contents.
             _ = unsafe { syscall(libc::SYS_madvise, populate) };
             room[..part.len()].copy_from_slice(part);
+            self.filled.push(address..address + part.len());
             (address, bytes) = (address + part.len(), rest);
         }
         Ok(())
+    }
+
+    /// Once all pages are in place. See [`owners`].
+    pub fn find_owners_of_locks(&mut self) -> Result<Vec<usize>, Refused> {
+        let (mut found, regions) = (Vec::new(), &self.manifest.regions);
+        for range in std::mem::take(&mut self.filled) {
+            let region = &regions[regions.partition_point(|region| region.range.end <= range.start)];
+            if region.protection as i32 & libc::PROT_WRITE != 0 {
+                let memory = self.at(range.start)?;
+                let reach = memory.len().min(range.len() + owners::LOCK_BYTES);
+                owners::find(&memory[..reach], range.len(), range.start, &mut found);
+            }
+        }
+        Ok(found)
     }
 
     fn moved_kernel_page(&self, address: usize) -> usize {

@@ -5,6 +5,7 @@
 //!
 //! A stopped thread may hold any lock, so nothing here allocates between stopping and releasing.
 
+pub mod owners;
 mod registration;
 mod waits;
 
@@ -69,6 +70,8 @@ pub struct Parked {
     next: AtomicPtr<Parked>,
     /// The capturing thread, if it is for this one to start it again.
     starts: AtomicPtr<Parked>,
+    /// Of the thread that has taken its place in a restored process.
+    new_id: AtomicI32,
     /// Whether it was in a wait, which it will go back to.
     was_waiting: AtomicBool,
     /// For the main thread: the process's signals that came meanwhile, which another thread may now take first.
@@ -77,8 +80,18 @@ pub struct Parked {
 
 impl Parked {
     pub fn this_thread(frame: *mut libc::ucontext_t) -> Self {
-        let (stack, state, next, starts, was_waiting, missed_signals) = Default::default();
-        Parked { registration: Registration::read(), stack, frame, state, next, starts, was_waiting, missed_signals }
+        let (stack, state, next, starts, new_id, was_waiting, missed_signals) = Default::default();
+        Parked {
+            registration: Registration::read(),
+            stack,
+            frame,
+            state,
+            next,
+            starts,
+            new_id,
+            was_waiting,
+            missed_signals,
+        }
     }
 
     /// Runs `during`. In a restored process it returns what `restore` has handed over.
@@ -88,6 +101,7 @@ impl Parked {
         (handover != 0).then(|| {
             // SAFETY: this is the thread that has taken the place of the one that read it.
             or_die(unsafe { self.registration.apply() });
+            self.new_id.store(rustix::thread::gettid().as_raw_nonzero().get(), SeqCst);
             ON_RESTORED_THREAD.get().inspect(|hook| hook());
             handover
         })
@@ -167,6 +181,8 @@ pub struct Stopped<'a> {
     /// Those that were signalled, and what each was waiting in.
     asked: Vec<(i32, Option<Wait>)>,
     former: Vec<(i32, Option<Wait>)>,
+    /// For `list_running`, since nothing may be allocated then.
+    pub room_for_running: Vec<usize>,
     leave: &'a [String],
     glibc_action: Option<SignalAction>,
     /// How far the monotonic clock has jumped, if this is a restored process.
@@ -201,7 +217,14 @@ impl<'a> Stopped<'a> {
             attempts += 1;
             let asked = Vec::with_capacity(MAX_THREADS);
             let former = mem::take(&mut *FORMER_WAITS.lock().unwrap_or_else(PoisonError::into_inner));
-            let mut stopped = Stopped { asked, former, leave, glibc_action: None, clock_jump_ns: None };
+            let mut stopped = Stopped {
+                asked,
+                former,
+                room_for_running: Vec::with_capacity(MAX_THREADS),
+                leave,
+                glibc_action: None,
+                clock_jump_ns: None,
+            };
             let Err(obstacle) =
                 stopped.stop(deadline).and_then(|()| stopped.check(vdso, attempts <= attempts_for_rest))
             else {
@@ -325,6 +348,30 @@ impl<'a> Stopped<'a> {
     pub fn choose_first<'t>(&'t self, capturing: &'t Parked) -> &'t Parked {
         let main = self.carried().find(|parked| parked.registration.id as u32 == std::process::id());
         main.inspect(|main| main.starts.store(ptr::from_ref(capturing).cast_mut(), SeqCst)).unwrap_or(capturing)
+    }
+
+    /// Once they have been restarted.
+    pub fn new_id_of(&self, old_id: i32, capturing: &Parked) -> Option<i32> {
+        let found = self.carried().chain([capturing]).find(|parked| parked.registration.id == old_id);
+        found.map(|parked| parked.new_id.load(SeqCst))
+    }
+
+    /// The thread pointers of those that were not waiting. It adds none beyond the room that there is.
+    pub fn list_running(&self, running: &mut Vec<usize>) {
+        let found = self.carried().filter(|parked| self.wait_of(parked).is_none());
+        running.extend(found.map(|parked| parked.registration.thread_pointer).take(running.capacity() - running.len()));
+    }
+
+    /// Moves the deadlines that these threads have begun to wait for, if those are of the clock that `was_ns` was read
+    /// from. The ones that have still not waited stay in the list.
+    pub fn move_late_deadlines(&self, running: &mut Vec<usize>, was_ns: i64, jump_ns: i64) {
+        running.retain(|thread| {
+            let Some(parked) = self.parked().find(|it| it.registration.thread_pointer == *thread) else { return false };
+            let Some(wait) = self.wait_of(parked) else { return true };
+            // SAFETY: the thread is stopped in this wait.
+            unsafe { wait.move_deadline(|deadline_ns| if deadline_ns > was_ns + jump_ns / 2 { jump_ns } else { 0 }) };
+            false
+        });
     }
 
     /// Brings the threads back to where they were stopped.

@@ -69,13 +69,8 @@ impl Wait {
     /// # Safety
     /// The thread must be stopped with this frame, and have been interrupted in this wait.
     pub unsafe fn continue_in(&self, frame: &mut libc::ucontext_t, clock_jump_ns: Option<i64>) {
-        if let (Some(deadline), Some(jump_ns)) = (self.monotonic_deadline(), clock_jump_ns) {
-            // SAFETY: the thread gave this address to the kernel as a `timespec`, which it had just worked out.
-            let deadline = unsafe { &mut *ptr::with_exposed_provenance_mut::<libc::timespec>(deadline) };
-            let ns = deadline.tv_nsec + jump_ns;
-            deadline.tv_sec = deadline.tv_sec.saturating_add(ns.div_euclid(NS_PER_S)).max(0);
-            deadline.tv_nsec = ns.rem_euclid(NS_PER_S);
-        }
+        // SAFETY: the caller's promise.
+        clock_jump_ns.inspect(|jump_ns| unsafe { self.move_deadline(|_| *jump_ns) });
         // The time that is left of a poll is unknown, so after a restore it starts afresh.
         let can_go_on = self.monotonic_deadline().is_some()
             || arch::SELECTS.contains(&self.number)
@@ -83,6 +78,19 @@ impl Wait {
         if can_go_on && self.was_cut_short(frame) {
             arch::restart_call(frame, self.number);
         }
+    }
+
+    /// If it has one, by as much as `by_ns` gives for it.
+    ///
+    /// # Safety
+    /// The thread must be stopped in this wait.
+    pub unsafe fn move_deadline(&self, by_ns: impl FnOnce(i64) -> i64) {
+        let Some(deadline) = self.monotonic_deadline() else { return };
+        // SAFETY: the thread gave this address to the kernel as a `timespec`, which it had just worked out.
+        let deadline = unsafe { &mut *ptr::with_exposed_provenance_mut::<libc::timespec>(deadline) };
+        let ns = deadline.tv_nsec + by_ns(deadline.tv_sec.saturating_mul(NS_PER_S));
+        deadline.tv_sec = deadline.tv_sec.saturating_add(ns.div_euclid(NS_PER_S)).max(0);
+        deadline.tv_nsec = ns.rem_euclid(NS_PER_S);
     }
 
     fn monotonic_deadline(&self) -> Option<usize> {

@@ -52,6 +52,34 @@ fn threads_that_were_computing_go_on_with_their_registers_and_locals() {
 }
 
 #[test]
+fn a_thread_still_owns_the_locks_that_name_it() {
+    alone(|folder| {
+        let (mut mutex, mut rwlock) = (libc::PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP, libc::PTHREAD_RWLOCK_INITIALIZER);
+        let (mut checked, barrier) = (libc::PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP, Barrier::new(2));
+        thread::scope(|scope| {
+            // SAFETY: the locks do not move, and each is released by the thread that took it.
+            unsafe {
+                let holder = scope.spawn(|| {
+                    let taken = [libc::pthread_mutex_lock(&mut mutex), libc::pthread_rwlock_wrlock(&mut rwlock)];
+                    _ = (barrier.wait(), barrier.wait());
+                    let again = [libc::pthread_mutex_trylock(&mut mutex), libc::pthread_mutex_unlock(&mut mutex)];
+                    let freed = [libc::pthread_rwlock_unlock(&mut rwlock), libc::pthread_rwlock_trywrlock(&mut rwlock)];
+                    [taken, again, freed]
+                });
+                libc::pthread_mutex_lock(&mut checked);
+                barrier.wait();
+                let image = image(folder, || {
+                    barrier.wait();
+                    assert_eq!((holder.join().unwrap(), libc::pthread_mutex_unlock(&mut checked)), ([[0; 2]; 3], 0));
+                });
+                barrier.wait();
+                assert_resumes(&[&image]);
+            }
+        });
+    });
+}
+
+#[test]
 fn a_thread_may_capture_while_the_main_one_waits_for_it() {
     alone(|folder| {
         let path = folder.join("image");

@@ -1,0 +1,60 @@
+//! The C library's recursive and checked mutexes, and its write locks, name their owners by thread ID. A restored thread
+//! has another, so it could neither release such a lock nor take it again.
+//!
+//! Nothing lists them. So a restore looks for all that has the exact form of a held one, and the restored process
+//! renames the owner wherever that was one of its threads.
+
+use std::ptr;
+
+/// The size of the larger of the two.
+pub const LOCK_BYTES: usize = size_of::<libc::pthread_rwlock_t>();
+const MAX_THREAD_ID: u32 = 1 << 22;
+const MAX_USERS: u32 = 1 << 12;
+
+/// Adds the addresses of the owners of the locks that begin in `memory`, before `end`. It is to be at `address`.
+pub fn find(memory: &[u8], end: usize, address: usize, owners: &mut Vec<usize>) {
+    let words = memory.as_chunks::<4>().0;
+    for place in (0..end / 4).step_by(2).filter(|place| u32::from_ne_bytes(words[*place]) & 3 != 0) {
+        let fields =
+            |count: usize| words.get(place..place + count).map(|it| it.iter().map(|it| u32::from_ne_bytes(*it)));
+        let mut lock = [u32::MAX; LOCK_BYTES / 4];
+        if u32::from_ne_bytes(words[place]) < 8 * MAX_USERS {
+            let present = fields(lock.len()).or_else(|| fields(words.len() - place)).into_iter().flatten();
+            lock.iter_mut().zip(present).for_each(|(field, value)| *field = value);
+            owners.extend(owner_of(&lock).map(|field| address + (place + field) * 4));
+        }
+    }
+}
+
+/// Which field is the owner, if these begin with a held lock.
+fn owner_of(fields: &[u32]) -> Option<usize> {
+    const RECURSIVE: u32 = 1;
+    const CHECKED: u32 = 2;
+    /// For sharing with other processes, and for eliding the lock.
+    const FLAGS: u32 = 128 | 256 | 512;
+    const IS_WRITTEN: u32 = 3;
+    match *fields {
+        [1 | 2, count @ 0..MAX_USERS, 1..=MAX_THREAD_ID, 0..MAX_USERS, kind, 0, 0, 0, 0, 0, ..]
+            if (kind & !FLAGS == RECURSIVE && count > 0) || (kind & !FLAGS == CHECKED && count == 0) =>
+        {
+            Some(2)
+        }
+        [readers, 0..MAX_USERS, 1 | 3, 1 | 3, 0, 0, 1..=MAX_THREAD_ID, 0 | 1, 0, 0, 0, 0, 0..=2, ..]
+            if readers & IS_WRITTEN == IS_WRITTEN =>
+        {
+            Some(6)
+        }
+        _ => None,
+    }
+}
+
+/// `new_id` gives the ID of the thread that has taken an old one's place.
+///
+/// # Safety
+/// The addresses must have been found in this process's writable memory, and no other thread may be running.
+pub unsafe fn rename(owners: impl Iterator<Item = usize>, new_id: impl Fn(i32) -> Option<i32>) {
+    for owner in owners.map(ptr::with_exposed_provenance_mut::<i32>) {
+        // SAFETY: the caller's promise.
+        unsafe { new_id(owner.read()).inspect(|id| owner.write(*id)) };
+    }
+}
