@@ -30,6 +30,7 @@ macro_rules! never_called {
 
 never_called! {
     unsafe fn suspend(*mut usize, &mut dyn FnMut()) -> usize;
+    unsafe fn run_on(&mut [std::mem::MaybeUninit<u8>], &mut dyn FnMut()) -> ();
     unsafe fn spawn(Context, usize) -> io::Result<()>;
     unsafe fn switch(usize, &[Call], usize, usize) -> !;
     fn switch_code() -> &'static [u8];

@@ -88,6 +88,21 @@ pub unsafe fn suspend(stack: *mut usize, mut during: &mut dyn FnMut()) -> usize 
     unsafe { upwell_suspend(stack, call, (&raw mut during).cast()) }
 }
 
+/// # Safety
+/// The stack must be large enough, and `work` must not unwind.
+pub unsafe fn run_on(stack: &mut [std::mem::MaybeUninit<u8>], mut work: &mut dyn FnMut()) {
+    extern "C" fn call(work: *mut &mut dyn FnMut()) {
+        // SAFETY: it is the argument of the `run_on` that is calling.
+        unsafe { (*work)() }
+    }
+    let top = stack.as_mut_ptr_range().end.expose_provenance() & !15;
+    // SAFETY: it is an ordinary call, and the callee preserves the register that has the old stack.
+    unsafe {
+        asm!("mov r12, rsp; mov rsp, {}; call {}; mov rsp, r12", in(reg) top, sym call, in("rdi") &raw mut work,
+            out("r12") _, clobber_abi("C"))
+    }
+}
+
 /// Starts a thread in which a `suspend` returns `value`.
 ///
 /// # Safety

@@ -29,7 +29,7 @@ use crate::{Declined, maps, process, sys};
 const MAPS_BYTES_PER_LINE: usize = 512;
 
 /// What the caller answers for itself. Anything else that cannot be carried is declined.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Options<'a> {
     /// Indexes of earlier images that will be kept, and so need not be repeated.
     pub earlier: Vec<&'a [u8]>,
@@ -58,6 +58,17 @@ pub struct Options<'a> {
 }
 
 impl Options<'_> {
+    /// Only those that bear on how mappings come back.
+    pub(crate) fn for_mappings(&self) -> Options<'static> {
+        Options {
+            updated_files: self.updated_files.clone(),
+            copied_files: self.copied_files.clone(),
+            leave_mappings: self.leave_mappings.clone(),
+            copy_ranges: self.copy_ranges.clone(),
+            ..Options::default()
+        }
+    }
+
     /// The whole pages of the unchanged ranges, in order.
     pub(crate) fn unchanged_pages(&self) -> Vec<Range<usize>> {
         let inner = |it: &Range<usize>| it.start.next_multiple_of(PAGE_BYTES)..it.end / PAGE_BYTES * PAGE_BYTES;

@@ -1,6 +1,7 @@
 //! A *cut* stops a process's threads wherever they are, writes down what has changed since the last, and lets them go.
 
 pub mod arena;
+mod layout;
 mod ledger;
 mod packer;
 mod pages;
@@ -9,6 +10,7 @@ pub mod watch;
 
 use std::mem::{self, MaybeUninit};
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
 use self::arena::Arena;
@@ -24,7 +26,7 @@ use crate::image::{Digest, Index, Requirements};
 use crate::pause::{self, Moment, incarnation};
 use crate::restore::Handover;
 use crate::threads::{Rseq, Stopped};
-use crate::{Declined, Options, Resumed, maps, process, sys};
+use crate::{Declined, Options, Resumed, arch, maps, process, sys};
 
 const STACK_BYTES: usize = 256 << 10;
 /// The buffers of a larger delta are not kept for the next.
@@ -82,6 +84,7 @@ struct State {
     ledger: Ledger,
     surveyor: Surveyor,
     items: Items,
+    /// The cut runs on this, since what it left on the thread's own would be part of the next.
     stack: Box<[MaybeUninit<u8>]>,
     packer: Packer,
     /// The rest is of the cut that is under way.
@@ -244,12 +247,22 @@ impl State {
             Ok(inventory) => inventory,
             Err(declined) => return self.outcome = Err(declined),
         };
-        // Closing a file gives up the process's locks on it, so they are opened with other descriptors than its own.
         let mut stack = mem::take(&mut self.stack);
         (self.outcome, self.is_broken) = (Ok(()), true);
         let mut work = || self.outcome = self.write(options, attachment, moment, &inventory, began);
+        // Closing a file gives up the process's locks on it, unless it was opened with other descriptors than its own.
+        let may_hold_locks = !options.locked_descriptors.is_empty() || inventory.leaves_any_file();
         // SAFETY: signals are blocked, the stack is large enough, and nothing there takes a lock.
-        if let Err(error) = unsafe { sys::run_with_own_descriptors(&mut stack, &mut work) } {
+        let ran = unsafe {
+            match may_hold_locks {
+                true => sys::run_with_own_descriptors(&mut stack, &mut work),
+                false => {
+                    arch::run_on(&mut stack, &mut || _ = catch_unwind(AssertUnwindSafe(&mut work)));
+                    Ok(())
+                }
+            }
+        };
+        if let Err(error) = ran {
             (self.outcome, self.is_broken) = (Err(error.into()), false);
         }
         self.stack = stack;
@@ -272,7 +285,7 @@ impl State {
 
         self.changes.clear();
         let mut pass = Pass::new(&mut self.ledger, &mut self.changes);
-        pass.memory(&survey.regions, &watch, &options.unchanged_pages())?;
+        pass.memory(&self.surveyor.layout.regions, &watch, &options.unchanged_pages())?;
         survey.carried.iter().for_each(|(slot, bytes, file)| pass.file(*slot, *bytes, file.as_ref()));
         self.figures.compared_pages = pass.compared_pages;
         let summary = Summary { attachment, edits: survey.items.edits_since(&self.items), dropped: pass.finish() };

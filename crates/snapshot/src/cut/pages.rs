@@ -125,20 +125,25 @@ impl<'a> Pass<'a> {
     }
 }
 
-/// In order. It asks about many small regions at once.
+/// In order. It asks about many regions at once.
 fn find_own(regions: &[(Region, Contents)], watch: &Watch) -> io::Result<Vec<Span>> {
-    const LARGE_BYTES: usize = 4 << 20;
+    /// To tell whether so many pages are a file's costs more than another question.
+    const LARGE_BYTES: usize = 128 << 10;
     let is_large_and_anonymous = |region: &Region| region.file.is_none() && region.range.len() >= LARGE_BYTES;
-    let is_small_gap = |one: &Region, next: &Region| next.range.start - one.range.end < LARGE_BYTES;
     let go_together = |(one, first): &(Region, Contents), (next, second): &(Region, Contents)| {
         first == second
             && is_large_and_anonymous(one) == is_large_and_anonymous(next)
-            && (one.range.end == next.range.start || (watch.skips_gaps() && is_small_gap(one, next)))
+            && (one.range.end == next.range.start
+                || (watch.skips_gaps() && !holds_arena(one.range.end..next.range.start)))
     };
     let mut spans = Vec::new();
     for group in regions.chunk_by(go_together).filter(|group| group[0].1 == Contents::Written) {
         let range = group[0].0.range.start..group[group.len() - 1].0.range.end;
-        watch.find(range, group.iter().any(|(region, _)| !is_large_and_anonymous(region)), &mut spans)?;
+        watch.find(range, !is_large_and_anonymous(&group[0].0), &mut spans)?;
     }
     Ok(spans)
+}
+
+fn holds_arena(gap: Range<usize>) -> bool {
+    gap.contains(&super::arena::ADDRESSES.start)
 }

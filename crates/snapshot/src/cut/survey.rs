@@ -1,24 +1,19 @@
 //! Finds all that a cut holds besides pages: mappings, descriptors, and the files that those need.
 
-use std::fs::{self, File};
-use std::ops::Range;
+use std::fs::File;
 use std::time::SystemTime;
 
+use super::layout::Layout;
 use crate::arch::Context;
-use crate::capture::{Contents, plan};
 use crate::descriptors::Inventory;
 use crate::image::delta::{Item, Items};
-use crate::image::{FileCatalog, NeededFile, Region, Requirements};
-use crate::maps::{self, Mapping};
+use crate::image::{FileCatalog, NeededFile, Requirements};
 use crate::process::{self, Bounds};
 use crate::{Declined, Options};
 
-/// Libraries notice forks by a page or two that a fork wipes.
-const MAX_WIPED_BYTES: usize = 16 << 10;
-
 /// What the last cut found.
 pub struct Surveyor {
-    mappings: Vec<Mapping>,
+    pub layout: Layout,
     /// Each with its slot, if it is carried.
     files: Vec<(NeededFile, Option<usize>)>,
     /// Without the files.
@@ -27,7 +22,6 @@ pub struct Surveyor {
 
 pub struct Survey {
     pub items: Items,
-    pub regions: Vec<(Region, Contents)>,
     /// The slot and the size of each carried file, in order, and the file if it may have changed.
     pub carried: Vec<(usize, u64, Option<File>)>,
     pub has_new_needs: bool,
@@ -35,7 +29,7 @@ pub struct Survey {
 
 impl Surveyor {
     pub fn new(files: Vec<(NeededFile, Option<usize>)>, requirements: Requirements) -> Self {
-        Surveyor { mappings: Vec::new(), files, requirements }
+        Surveyor { layout: Layout::default(), files, requirements }
     }
 
     pub fn requirements(&self) -> Requirements {
@@ -50,25 +44,20 @@ impl Surveyor {
         first_thread: Context,
         has_threads: bool,
     ) -> Result<Survey, Declined> {
-        self.read_mappings()?;
         let mut catalog = FileCatalog::new(self.files.iter().map(|(file, _)| file).collect(), SystemTime::now())?;
         catalog.trusts_libraries = true;
-        let mut regions = plan(&self.mappings, options, &mut catalog)?;
-        for (region, contents) in regions.iter_mut().filter(|(region, _)| region.is_shared && region.file.is_none()) {
-            (region.has_pages, *contents) = (true, Contents::All);
-        }
+        self.layout.refresh(options, &mut catalog)?;
         let (descriptors, paths) = inventory.describe(&inventory.numbers(), &mut catalog)?;
         let requirements = self.requirements.renewed(has_threads, paths);
         let requirements = requirements.map_err(|_| Declined::Holds("a deleted working folder".into()))?;
 
         let (found, opened): (Vec<_>, Vec<_>) = catalog.into_files().into_iter().unzip();
         let files = self.give_slots(found);
-        let mut items = Items::default();
+        let mut items = self.layout.items.clone();
         items.push(&Item::Requirements(requirements.clone()))?;
         files.iter().try_for_each(|(file, slot)| items.push(&Item::File(file.clone(), *slot)))?;
-        regions.iter().try_for_each(|(region, _)| items.push(&Item::Region(region.clone())))?;
         descriptors.into_iter().try_for_each(|descriptor| items.push(&Item::Descriptor(descriptor)))?;
-        let (bounds, vdso) = (Bounds::read(process::heap_end())?, maps::vdso(&self.mappings));
+        let (bounds, vdso) = (Bounds::read(process::heap_end())?, self.layout.vdso());
         items.push(&Item::Process { bounds, vdso, first_thread })?;
 
         let mut carried = Vec::new();
@@ -83,7 +72,7 @@ impl Surveyor {
         let has_new_needs = requirements != self.requirements
             || files.iter().enumerate().any(|(place, (file, _))| !was_needed(place, file));
         (self.files, self.requirements) = (files, requirements);
-        Ok(Survey { items, regions, carried, has_new_needs })
+        Ok(Survey { items, carried, has_new_needs })
     }
 
     /// A file keeps its slot, so that its pages need not be sent again.
@@ -97,27 +86,5 @@ impl Surveyor {
         };
         let slots: Vec<_> = files.iter().map(|file| if file.is_carried() { slot_of(file) } else { None }).collect();
         files.into_iter().zip(slots).collect()
-    }
-
-    /// Only `smaps` has the advice that was given for a mapping, and it walks every page table. So the advice is taken
-    /// to be as it was, unless there is a new mapping of the kind for which it changes what a program does.
-    fn read_mappings(&mut self) -> std::io::Result<()> {
-        let mut mappings = maps::own()?;
-        let overlapping = |range: &Range<usize>| {
-            let place = self.mappings.partition_point(|old| old.range.end <= range.start);
-            self.mappings.get(place).filter(|old| old.range.start < range.end)
-        };
-        let mut has_doubt = self.mappings.is_empty();
-        for mapping in &mut mappings {
-            let old = overlapping(&mapping.range);
-            let may_be_wiped = !mapping.has_file() && !mapping.protection.is_empty();
-            has_doubt |= old.is_none_or(|old| old.range != mapping.range)
-                && ((may_be_wiped && mapping.range.len() <= MAX_WIPED_BYTES)
-                    || old.is_some_and(|it| it.has_flag("wf")));
-            old.inspect(|old| mapping.inherit_flags(old));
-        }
-        self.mappings = if has_doubt { maps::parse(&fs::read("/proc/thread-self/smaps")?)? } else { mappings };
-        self.mappings.iter_mut().for_each(|mapping| mapping.has_own_pages = !mapping.is_shared);
-        Ok(())
     }
 }

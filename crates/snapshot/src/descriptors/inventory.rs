@@ -113,6 +113,15 @@ impl Inventory {
         Ok(inventory)
     }
 
+    /// Whether the caller answers for a file on a disk.
+    pub fn leaves_any_file(&self) -> bool {
+        let is_on_disk = |entry: &Entry| {
+            FileType::from_raw_mode(entry.status.st_mode) == FileType::RegularFile
+                && !["/proc/", "/sys/", "/memfd:"].iter().any(|kind| entry.path.to_string_lossy().starts_with(kind))
+        };
+        self.0.iter().any(|entry| matches!(entry.kind, Kind::Left) && is_on_disk(entry))
+    }
+
     pub fn numbers(&self) -> Vec<RawFd> {
         self.0.iter().map(|entry| entry.number).collect()
     }

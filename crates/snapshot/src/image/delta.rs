@@ -61,7 +61,7 @@ pub struct Tip {
 }
 
 /// A list of encoded items.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Items {
     bytes: Vec<u8>,
     ends: Vec<usize>,

@@ -278,11 +278,28 @@ impl<'a> FileCatalog<'a> {
         self.files
     }
 
+    pub fn needed(&self) -> impl Iterator<Item = &NeededFile> {
+        self.files.iter().map(|(needed, _)| needed)
+    }
+
+    /// Adds all of these known files, or none. Libraries are taken to be unchanged.
+    pub fn add_if_unchanged(&mut self, files: &[NeededFile]) -> bool {
+        let is_unchanged = |file: &NeededFile| match file.purpose {
+            Purpose::Updated => true,
+            _ if file.is_carried() && !self.known.contains(&file) => false,
+            Purpose::Code | Purpose::Engine => file.is_settled(),
+            _ => file.path.metadata().is_ok_and(|now| file.stamp == Some(Stamp::of(&now, self.boot))),
+        };
+        let are_unchanged = files.iter().all(is_unchanged);
+        self.files.extend(files.iter().filter(|_| are_unchanged).map(|file| (file.clone(), None)));
+        are_unchanged
+    }
+
     /// Without a look at the disk.
     pub fn add_known_library(&mut self, path: &Path, device: u64, inode: u64) -> Option<FileId> {
         let is_it = |it: &NeededFile| {
             it.stamp.is_some_and(|stamp| (stamp.inode, stamp.device, stamp.boot) == (inode, device, self.boot))
-                && it.purpose == Purpose::Code
+                && matches!(it.purpose, Purpose::Code | Purpose::Engine)
                 && it.path.as_os_str() == path.as_os_str()
         };
         if !self.trusts_libraries {
