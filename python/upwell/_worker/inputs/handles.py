@@ -21,7 +21,7 @@ from os import close, fstat, ftruncate, lseek, pread, pwrite, read, write
 from os import open as open_for_real
 from typing import Any, NamedTuple
 
-from upwell._native import Recorder
+from upwell._native import Recorder, memory_file
 from upwell._process import thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import appends, disks, fresh_maps, large_files, maps, markers, outside, owned
@@ -91,7 +91,7 @@ def appended_bytes(path: str) -> int:
 
 
 def placeholder(size_bytes: int = 0) -> int:
-    descriptor = os.memfd_create("replayed")
+    descriptor = memory_file("replayed")
     ftruncate(descriptor, size_bytes)
     return descriptor
 
