@@ -171,6 +171,31 @@ def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed
     assert beginnings(tmp_path) == 3
 
 
+def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_their_node(idle_testbed):
+    @upwell.remote(num_cpus=0, max_concurrency=2, runtime_env={"env_vars": {"UPWELL_CUTS": "on"}})
+    class Racer:
+        def __init__(self):
+            self.readings = []
+
+        def read(self):
+            self.readings.append(ctypes.CDLL(None).clock())
+            return self.readings
+
+        def reference(self):
+            return next(it._reference for it in gc.get_objects() if type(it).__name__ == "Cuts")
+
+    idle_testbed.start()
+    placed, seen = Racer.options(**on_node(node := idle_testbed.cluster.other_node()["id"], soft=True)), {}
+    for racer in (placed.remote() for _ in range(3)):
+        seen[racer] = [upwell.get(racer.read.remote()) for _ in range(3)][-1]
+    references = set(upwell.get([racer.reference.remote() for racer in seen]))
+    assert len(references) == 1 and b"" not in references
+    first, *others = seen
+    upwell.kill(first)
+    idle_testbed.kill_node(node)
+    assert [upwell.get(racer.read.remote())[:3] for racer in others] == [seen[racer] for racer in others]
+
+
 def test_a_thread_that_is_started_after_a_snapshot_is_not_taken_for_its_writer(testbed):
     def start_thread(_):
         while len(sys._current_frames()) > 1:

@@ -136,7 +136,7 @@ impl Gate {
 
     #[pyo3(signature = (link, *, is_base))]
     fn send(&self, link: &Bound<PyAny>, is_base: bool) -> PyResult<bool> {
-        let source = Source::new(None, link)?;
+        let source = Source::new(Some(&self.session.get().client), link)?;
         let sealed = self.sealed.lock().take().ok_or_else(|| PyRuntimeError::new_err("no cut has been taken"))?;
         *self.loans.lock() = sealed.holdings.loans.iter().copied().collect();
         self.client().send(&self.session.get().host(link.py()), sealed, &source.outgoing(), is_base).or_raise()

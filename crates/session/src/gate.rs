@@ -143,7 +143,7 @@ impl Gate {
         match (self.position, class_of(request), &request.op) {
             (Position::Open, ..) | (_, Class::Free, _) => false,
             (_, _, Op::Submit { .. } | Op::Put { .. } | Op::Get(_) | Op::Wait { .. }) if is_exempt => false,
-            (_, _, Op::Describe | Op::EndCheckpoint(_)) if is_exempt => false,
+            (_, _, Op::Describe | Op::EndCheckpoint(_) | Op::FindReference { .. } | Op::Hold(_)) if is_exempt => false,
             // It marks a place in the history, and no cut can be taken until its image is done.
             (.., Op::BeginCheckpoint) => {
                 if self.has_holding() {

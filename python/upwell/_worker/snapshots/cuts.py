@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import _thread
 import contextlib
+import functools
 import mmap
 import os
 import pickle
@@ -25,7 +26,7 @@ from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, outside
-from upwell._worker.snapshots import memory, restoring, signals, substitutes
+from upwell._worker.snapshots import memory, references, restoring, signals, substitutes
 from upwell._worker.snapshots.headers import STORE_MAPPINGS, gauges, header_of, standard_streams
 from upwell._worker.snapshots.writing import CHAIN_TAG, Declined, Header
 
@@ -67,6 +68,8 @@ class Cuts:
         self._streams = standard_streams()
         self._subject = ""
         self._cutter = Cutter()
+        self._bases = references.ChainBases(session)
+        self._reference = b""
         self._base_bytes = self._links = 0
         self._requirements = b""
         self._header: Header | None = None
@@ -157,7 +160,7 @@ class Cuts:
                 self._requirements = self._cutter.requirements or b""
                 _native.keep_spare_libraries(self._requirements)
             with memoryview(self._cutter) as view:
-                self._send(header, view, is_base=False)
+                self._send(header, [view], [], is_base=False)
         except Exception:
             self._cutter.end()  # The next would rest on this one.
             raise
@@ -169,21 +172,29 @@ class Cuts:
         self._cutter.end()
         with contextlib.ExitStack() as stack:
             stack.callback(os.close, file := _native.memory_file("snapshot"))
-            writer = self._stop_and(_native.capture_image, (file,), changes)
+            writer = self._stop_and(functools.partial(_native.capture_image, awaits_reference=True), (file,), changes)
             if writer is None:
                 stack.pop_all()
                 return
+            reference = self._bases.lend(writer, header.job, header.subject)
             written = writer.wait()
-            self._requirements, self._base_bytes, self._links = written.requirements, written.size, 0
-            self._send(header, stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ)), is_base=True)
-        self._cutter.begin([written.index])
+            self._requirements, self._links = written.requirements, 0
+            self._base_bytes = max(written.size, reference.size_bytes if reference else 0)
+            image = stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ))
+            ref = reference.ref if reference else self._bases.offer(image, header.job, header.subject)
+            self._reference = ref._id if ref else b""
+            self._send(header, [image] if reference or not ref else [], [ref] if ref else [], is_base=True)
+        self._cutter.begin([written.index, *([reference.contents] if reference else [])])
         _native.keep_spare_libraries(written.requirements)
         _note("base")
 
-    def _send(self, header: Header, state: Any, *, is_base: bool) -> None:
+    def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
         made.sync(made.unsynced())  # No replay will make them again.
-        header, self._links = header._replace(requirements=self._requirements), self._links + 1
-        link: Any = CHAIN_TAG, [pickle.dumps(header) if is_base or header != self._header else b""], [state], []
+        header, self._links = (
+            header._replace(requirements=self._requirements, reference=self._reference),
+            self._links + 1,
+        )
+        link: Any = CHAIN_TAG, [pickle.dumps(header) if is_base or header != self._header else b""], state, refs
         self._header = header
         if not self.gate.send(link, is_base=is_base):
             raise _LeftToHistory("its node has not kept the last one")

@@ -2,12 +2,18 @@
 
 from __future__ import annotations
 
+import _thread
+import contextlib
 import hashlib
 import sys
 import time
-from typing import TYPE_CHECKING, Any, NamedTuple
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 from upwell import _errors, _native
+from upwell._recording import unrecorded
+from upwell._worker.checkpoints.contents import NO_STEP
+from upwell.exceptions import RayError
 
 if TYPE_CHECKING:
     from upwell._native import ImageWriter, ObjectRef, Session
@@ -16,6 +22,9 @@ _MAX_BYTES = 256 << 20
 """A larger one is mostly its own process's data."""
 _TICK_S = 0.01
 _READ_PATIENCE_S = 1.0
+_CHAIN_PATIENCE_S = 1.0
+
+_T = TypeVar("_T")
 
 
 class Reference(NamedTuple):
@@ -38,12 +47,64 @@ def find(session: Session, job: str, subject: str, own: ObjectRef[Any], patience
 
 def give(session: Session, ref: ObjectRef[Any], writer: ImageWriter) -> Reference | None:
     """None if it has gone since it was found. Otherwise it is held for as long as the result is."""
-    values: Any = session.get([ref], _READ_PATIENCE_S)
-    if values is None or _errors.is_error(values[0]):
+    if (image := _image_at(session, ref)) is None:
         return None
-    (image,) = values[0][2]
     written = _native.image_index(image)
     if written.needs or written.size > _MAX_BYTES:
         return None
     writer.give_reference(image)
     return Reference(ref, written.index, written.requirements, written.size)
+
+
+def _image_at(session: Session, ref: ObjectRef[Any]) -> Any:
+    values: Any = session.get([ref], _READ_PATIENCE_S)
+    return None if values is None or _errors.is_error(values[0]) else values[0][2][0]
+
+
+class ChainBases:
+    """Does the same for the bases of chains, which are no objects. So the first is put, to be the reference."""
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._held: ObjectRef[Any] | None = None
+        """The last reference. To let go of it is an output, which would take another cut."""
+
+    def lend(self, writer: ImageWriter, job: str, subject: str) -> Reference | None:
+        def look() -> Reference | None:
+            found = find(self._session, job, subject, _native.Capturer(self._session).name_base(), _CHAIN_PATIENCE_S)
+            return give(self._session, found, writer) if found else None
+
+        reference = self._aside(look)
+        self._held = reference.ref if reference else None
+        return reference
+
+    def offer(self, image: Any, job: str, subject: str) -> ObjectRef[Any] | None:
+        """Stores a whole image. None if that was refused."""
+
+        def store() -> ObjectRef[Any] | None:
+            ref = self._session.put((0, [b""], [image], []))
+            if _image_at(self._session, ref) is None:
+                return None
+            find(self._session, job, subject, ref, 0)
+            return ref
+
+        self._held = self._aside(store) if len(image) <= _MAX_BYTES else None
+        return self._held
+
+    def _aside(self, work: Callable[[], _T]) -> _T | None:
+        """On a thread whose requests pass the gate, which is closed until the cut has been sent."""
+        outcome: list[_T] = []
+        (done := _thread.allocate_lock()).acquire()
+
+        def run() -> None:
+            try:
+                _native.Performer(self._session).act_for(NO_STEP)
+                _native.Gate(self._session).exempt_thread()
+                with unrecorded(), contextlib.suppress(_native.SessionLost, RayError):
+                    outcome.append(work())
+            finally:
+                done.release()
+
+        _thread.start_new_thread(run, ())
+        done.acquire()
+        return outcome[0] if outcome else None

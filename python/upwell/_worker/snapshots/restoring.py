@@ -79,7 +79,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         # It would import whatever that user had put there.
         lacks = lacks or [f"{shelf}, which another user has taken" for shelf in sorted(taken) if os.path.lexists(shelf)]
         if not (lacks := engine.lacks or lacks):
-            images = changes if tag == CHAIN_TAG else [*changes, *_base_of(session, header)]
+            images = [*changes, *_base_of(session, header)]
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
             handover, descriptors = capturer.hand_over()
             put_back = [each for path in header.outputs for each in disks.absent(path)]

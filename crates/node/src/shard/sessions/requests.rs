@@ -318,8 +318,12 @@ impl Desk<'_> {
             }
             Op::FindReference { kind, proposed } => {
                 let (executor, number) = (&mut *self.executor, id.number);
-                let found =
-                    executor.references.find(self.ledger.tables(), &executor.drafts, kind, (proposed, id.session));
+                let found = executor.references.find(
+                    cx.now,
+                    (self.ledger.tables(), &executor.drafts),
+                    kind,
+                    (proposed, id.session),
+                );
                 let identity = found.map(|id| Reply::Identity { number, id, replaying: false });
                 cx.reply(id.session, identity.unwrap_or(Reply::Ready { number, indices: Vec::new() }));
             }

@@ -3,39 +3,55 @@
 //! It is the base of whichever was first, and an ordinary object, which the others' checkpoints hold. So this is only a
 //! directory: what it forgets costs one more whole image.
 
-use upwell_protocol::{Digest, Map, SessionId, TaskId};
+use upwell_protocol::{Digest, Duration, Map, SessionId, TaskId, Time};
 use upwell_store::tables::Tables;
 
 use super::Drafts;
 
-/// For each kind of process: its reference, and the worker that was to make that.
+/// Others wait this long for a reference that is no checkpoint's base, and so has no draft.
+const MAKING_PATIENCE: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct References {
-    by_kind: Map<Digest, (TaskId, SessionId)>,
+    by_kind: Map<Digest, Entry>,
     /// Entries whose objects have gone are dropped once there are this many.
     sweep_at: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    id: TaskId,
+    maker: SessionId,
+    /// Unless it had been made by then.
+    proposed_at: Option<Time>,
 }
 
 impl References {
     /// The reference for this kind. If there is none it is the one that is proposed. `None` while it is being made.
     pub fn find(
         &mut self,
-        tables: &Tables,
-        drafts: &Drafts,
+        now: Time,
+        (tables, drafts): (&Tables, &Drafts),
         kind: Digest,
-        proposal: (TaskId, SessionId),
+        (id, maker): (TaskId, SessionId),
     ) -> Option<TaskId> {
         let exists = |id: TaskId| tables.objects().contains(id.result(0));
-        match self.by_kind.get(&kind) {
-            Some(&(id, _)) if exists(id) => return Some(id),
-            Some(&(_, maker)) if maker != proposal.1 && drafts.is_under_way(maker) => return None,
+        let is_being_made = |entry: &Entry| {
+            entry.proposed_at.is_some_and(|at| now < at + MAKING_PATIENCE || drafts.is_under_way(entry.maker))
+        };
+        match self.by_kind.get_mut(&kind) {
+            Some(entry) if exists(entry.id) => {
+                entry.proposed_at = None;
+                return Some(entry.id);
+            }
+            Some(entry) if entry.maker != maker && is_being_made(entry) && !exists(id) => return None,
             _ => {}
         }
         if self.by_kind.len() >= self.sweep_at {
-            self.by_kind.retain(|_, (id, maker)| exists(*id) || drafts.is_under_way(*maker));
+            self.by_kind.retain(|_, entry| exists(entry.id) || is_being_made(entry));
             self.sweep_at = 2 * self.by_kind.len() + 1;
         }
-        self.by_kind.insert(kind, proposal);
-        Some(proposal.0)
+        self.by_kind.insert(kind, Entry { id, maker, proposed_at: (!exists(id)).then_some(now) });
+        Some(id)
     }
 }
