@@ -144,6 +144,31 @@ def test_its_backup_opens_and_a_node_without_that_release_says_what_to_do_and_lo
     installed.check_imaged()
 
 
+def test_the_first_release_refuses_an_upgraded_folder_by_name_and_leaves_it_as_it_is(installed):
+    installed.install_first_release(installed.site)
+    for _ in range(4):  # Each start begins a segment, and it looks at whichever is listed first.
+        installed.restart() if installed.address else installed.up(3, 2)
+    installed.down()
+    installed.install_this_release()
+    installed.up(3, 2)
+    installed.down()
+    shutil.rmtree(installed.package)
+    installed.install_first_release(installed.site)
+
+    def contents():
+        return {path: path.read_bytes() for path in Path(installed.directory).rglob("*") if path.is_file()}
+
+    before, key = contents(), Path(installed.directory, "cluster.key")
+    assert all(data[16] != 35 for path, data in before.items() if path.suffix == ".wal" and data)
+    for node in Path(installed.directory).glob("node-*"):
+        command = [installed.python, "-m", "upwell", "node", "--dir", node, "--key-file", installed.folder / "key"]
+        (installed.folder / "key").write_text(key.read_text().splitlines()[0])
+        (installed.folder / "key").chmod(0o600)
+        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert done.returncode == 1 and "another version of Upwell, in format" in done.stderr
+    assert contents() == before
+
+
 MOVES = {
     "upwell._process": "upwell._core.context",
     "upwell._interface": "upwell._core.methods",

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use upwell_link::{Fingerprint, Key, private};
 use upwell_protocol::{Files, NodeId, Volume, codec::READABLE_VERSIONS};
-use upwell_store::copies::format_of;
+use upwell_store::copies::{closed_to_first_release, format_of};
 
 use super::{At, DRAFT_SUFFIX};
 use crate::{Error, os};
@@ -134,7 +134,10 @@ impl Folder {
         let load = |name: String| {
             let path = folder.join(&name);
             File::open(&path).and_then(|file| file.sync_data()).at(&path)?;
-            Ok((name, super::scrub::read(&path).at(&path)?))
+            let found = super::scrub::read(&path).at(&path)?;
+            let Some(closed) = closed_to_first_release(&name, &found) else { return Ok((name, found)) };
+            replace(&path, &closed).and_then(|()| sync_folder(&folder)).at(&path)?;
+            Ok((name, closed))
         };
         list(&folder).at(&folder)?.into_iter().map(load).collect()
     }

@@ -45,7 +45,7 @@ use upwell_protocol::{
 };
 
 use self::disk::{DamagedPiece, Found, Piece, Recovered, Wal, stretch_of_chunk, stretch_of_entry};
-pub use self::disk::{Piece as LogPiece, format_of, has_damage};
+pub use self::disk::{Piece as LogPiece, closed_to_first_release, format_of, has_damage};
 use self::{copy::ShardCopy, limits::STRANGERS_ASKED, timer::Timer};
 pub use self::{event::Event, limits::Limits, log::Contents};
 

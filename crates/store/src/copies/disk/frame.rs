@@ -49,6 +49,12 @@ pub fn finish(frame: &mut [u8], at: Address, header: Header) {
     seal(frame, at);
 }
 
+/// The same contents, as this version's.
+pub fn restamp(frame: &mut [u8], at: Address) {
+    (&mut frame[CHECKSUM.end + size_of::<u32>()..]).put_u32_le(FORMAT_VERSION);
+    seal(frame, at);
+}
+
 /// Fills in all that follows from the rest.
 pub fn seal(frame: &mut [u8], at: Address) {
     frame[..CHECKSUM.start].copy_from_slice(&MAGIC);

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use upwell_protocol::codec::FIRST_FORMAT_VERSION;
 use upwell_protocol::replication::{Chunk, Entry, Position};
 use upwell_protocol::{Files, ShardId};
 
@@ -88,6 +89,17 @@ impl Piece {
 /// The version of the format in which this file was begun, if it is a segment that begins with a sound frame.
 pub fn format_of(name: &str, bytes: &[u8]) -> Option<u32> {
     frame::read(bytes, Address::start_of(segment_number(name)?)).map(|frame| frame.version)
+}
+
+/// The segment with this version in its first frame, if the first release began it.
+///
+/// That release looks at only one segment. If it were its own, it would take all that is written from now on for damage.
+pub fn closed_to_first_release(name: &str, bytes: &[u8]) -> Option<Bytes> {
+    let at = Address::start_of(segment_number(name)?);
+    let first = frame::read(bytes, at).filter(|frame| frame.version == FIRST_FORMAT_VERSION)?;
+    let mut closed = bytes.to_vec();
+    frame::restamp(&mut closed[..frame::HEADER_BYTES + first.payload.len()], at);
+    Some(closed.into())
 }
 
 fn segments(files: Files) -> BTreeMap<u32, Bytes> {
