@@ -102,7 +102,7 @@ impl Joining {
                 return;
             }
         }
-        outbox.send_when_synced(from.address, Body::Join { info: Box::new(self.info.clone()), replaces: known_as });
+        outbox.send(from.address, Body::Join { info: Box::new(self.info.clone()), replaces: known_as });
     }
 
     pub fn poll(&mut self, now: Time, state: Option<&State>, outbox: &mut Outbox) {

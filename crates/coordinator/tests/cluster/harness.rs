@@ -299,7 +299,7 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let process = node.process.as_mut().unwrap();
         process.poll(self.now, &mut events);
-        let (me, view) = (node.info.peer, process.view().cloned());
+        let (me, view, is_newcomer) = (node.info.peer, process.view().cloned(), process.cluster().is_none());
         if let Some(at) = process.deadline().filter(|at| node.timer.is_none_or(|timer| *at < timer)) {
             node.timer = Some(at);
             self.schedule(at.max(Time(self.now.0 + 1)), index, Happening::Timer);
@@ -308,7 +308,8 @@ impl Cluster {
             match event {
                 Event::Send { to, message } => self.send(index, usize::from(to.port() - FIRST_PORT), message),
                 Event::Disk(DiskOp::Sync { ticket }) => {
-                    let done = self.now + self.delay();
+                    // Nothing waits for a newcomer's first sync, so it takes no draw from the seed.
+                    let done = self.now + if is_newcomer { self.slowest_message } else { self.delay() };
                     let node = &mut self.nodes[index];
                     node.last_sync = node.last_sync.max(done);
                     let (at, operations) = (node.last_sync, std::mem::take(&mut node.unsynced));

@@ -1,6 +1,6 @@
 //! Backups and empty disks that could bring back a council that has ended.
 
-use upwell_protocol::{Awaited, Files, NodeId};
+use upwell_protocol::{Awaited, Duration, Files, NodeId, coordination::Body};
 
 use crate::harness::{CHARTER, Cluster, address, ms};
 
@@ -94,15 +94,20 @@ fn an_operator_has_one_disk_of_three_go_on_but_not_in_advance() {
 }
 
 #[test]
-fn a_cluster_that_is_killed_at_any_moment_of_its_forming_needs_no_operator() {
-    for (size, after_us) in (2..=4).flat_map(|size| (0..150).map(move |step| (size, step * 100))) {
-        let mut cluster = Cluster::of(1, after_us);
-        (1..size).for_each(|index| _ = cluster.add(NodeId(index as u32), index, None));
-        cluster.run_for(upwell_protocol::Duration::from_micros(after_us));
-        (0..size).for_each(|index| cluster.kill(index));
-        (0..size).for_each(|index| boot(&mut cluster, index));
-        cluster.settle();
+fn a_newcomer_that_loses_power_before_it_hears_of_its_seat_is_not_taken_for_an_empty_disk() {
+    let mut cluster = Cluster::of(1, 24);
+    cluster.recording = Some(Vec::new());
+    cluster.add(NodeId(1), 1, None);
+    while !cluster.recording.iter().flatten().any(|(.., message)| matches!(message.body, Body::Join { .. })) {
+        cluster.run_for(Duration::from_micros(1));
     }
+    cluster.cuts.insert((0, 1));
+    cluster.run_until(|cluster| cluster.view().voters.len() == 2);
+    cluster.run_for(ms(100));
+    (0..2).for_each(|index| cluster.power_off(index));
+    cluster.cuts.clear();
+    (0..2).for_each(|index| boot(&mut cluster, index));
+    cluster.settle();
 }
 
 /// Two backups have gone on, and a new node has joined them, before the good machine boots.

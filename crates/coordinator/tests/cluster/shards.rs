@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use upwell_protocol::*;
 
 use crate::checks::proven;
-use crate::harness::{CHARTER, Cluster, address, ms};
+use crate::harness::{CHARTER, Cluster, ms};
 
 fn holders(cluster: &Cluster, home: usize) -> BTreeSet<usize> {
     proven(cluster.shard(home)).iter().map(|peer| peer.node.0 as usize).collect()
@@ -13,10 +13,6 @@ fn holders(cluster: &Cluster, home: usize) -> BTreeSet<usize> {
 
 fn kill_and_bury(cluster: &mut Cluster, victims: &[usize]) {
     victims.iter().for_each(|victim| cluster.power_off(*victim));
-    // The leader calls on them all at once, so that one view buries them.
-    let (leader, now) = (cluster.leader(), cluster.now);
-    let process = cluster.nodes[leader].process.as_mut().unwrap();
-    victims.iter().for_each(|victim| process.handle_refused(now, address(*victim)));
     cluster.run_until(|cluster| victims.iter().all(|victim| !cluster.is_listed(*victim)));
 }
 
