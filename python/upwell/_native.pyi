@@ -57,6 +57,35 @@ def sampled_spans(address: str) -> str:
 def allow_tracing_by(pid: int) -> None:
     """PR_SET_PTRACER, which also lets in that process's descendants."""
 
+class Leftovers:
+    """A worker has a mark, which all that it starts inherits. A process whose mark is no living worker's is killed."""
+
+    @staticmethod
+    def begin_worker() -> None: ...
+    @staticmethod
+    def worker() -> int:
+        """Its mark, or 0 in any process but a worker. There the calls that follow do nothing, down to `sweep`."""
+    @staticmethod
+    def begin_command(number: int) -> None:
+        """What is started from now on belongs to that command. 0 is for none."""
+    @staticmethod
+    def release_command(number: int) -> None:
+        """Takes the mark off, so that its processes outlast the worker."""
+    @staticmethod
+    def release_set_apart() -> None:
+        """The same for those that have a process group of their own."""
+    @staticmethod
+    def release_all() -> None: ...
+    @staticmethod
+    def sweep() -> None:
+        """Kills what dead workers have left on this machine, and waits for it to end."""
+    @staticmethod
+    def outlive_parent() -> None:
+        """This process is now sent SIGPWR when its parent dies."""
+    @staticmethod
+    def end_group() -> None:
+        """Kills this process group, and all that its workers have started. It does not return."""
+
 def die_with_children() -> None:
     """Kills this process if it has a child that does not ignore SIGTERM."""
 

@@ -25,7 +25,7 @@ import upwell
 from upwell._decorator import remote
 from upwell._descriptors import FIRST_OF_ENGINE
 from upwell._errors import user_traceback
-from upwell._native import Performer, Recorder, Spooler
+from upwell._native import Leftovers, Performer, Recorder, Spooler
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._script_output import Output
@@ -196,14 +196,16 @@ class Script:
 
     def end(self, status: int, *, is_orderly: bool, successor: ObjectRef[Any] | None = None) -> NoReturn:
         self._ending.acquire()  # For good: any other thread that comes here waits for the process to end.
+        Leftovers.release_all()  # What it leaves running is not ended with its worker.
         with contextlib.suppress(OSError):
-            os.setpgid(0, 0)  # What it leaves running is not ended with its worker.
+            os.setpgid(0, 0)
         thread.run = None  # So no savepoint is taken from here on.
         self._output.end(status % 256, is_orderly, successor)
 
     def _stop(self) -> NoReturn:
         """It ends with a result, since that has its output. Its node ends its descendants."""
         self._ending.acquire()
+        Leftovers.release_set_apart()
         with contextlib.suppress(OSError):
             os.write(2, b"upwell: the job has been stopped\n")
         self._output.end(1, False, None)

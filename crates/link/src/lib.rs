@@ -6,6 +6,7 @@ pub mod blob;
 pub mod boot;
 pub mod cores;
 pub mod frame;
+pub mod leftovers;
 pub mod private;
 pub mod tls;
 pub mod unix;

@@ -148,6 +148,8 @@ pub enum Output {
     Close(SessionId),
     /// Kills a worker, but hears it out: all that it has written follows, and then [`Input::Closed`], not for good.
     Dismiss(SessionId),
+    /// The worker's job is over for good, so what it has started in a process group of its own may outlast it.
+    SpareSetApart(SessionId),
     /// The worker is redoing lost work, and should go ahead of the others on its machine for a moment.
     Favour(SessionId),
 

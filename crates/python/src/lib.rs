@@ -10,6 +10,7 @@ mod gate;
 mod host;
 mod images;
 mod inputs;
+mod leftovers;
 mod noise;
 mod order;
 mod payload;
@@ -60,6 +61,7 @@ mod _native {
             ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks,
             hash_none_by_constant, number_plain_objects,
         },
+        leftovers::Leftovers,
         noise::Noise,
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},

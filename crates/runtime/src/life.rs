@@ -482,6 +482,7 @@ impl<C: Core> Life<C> {
                 inbox.forget(session);
             }
             Output::Favour(session) => self.sessions.favour(now, session),
+            Output::SpareSetApart(session) => self.sessions.spare_set_apart(session),
             Output::Dismiss(session) => self.sessions.dismiss(session),
             Output::Keep(recording) => self.debugging.keep(recording, &self.blobs),
             Output::Event(event) if self.volumes.is_some() => self.event_log.write(now, *event),

@@ -20,7 +20,7 @@ from typing import NoReturn
 
 from upwell import _launch, _native
 from upwell._descriptors import out_of_the_way
-from upwell._worker import classes, exits, imports, inputs, lineage, noise, randomness
+from upwell._worker import classes, exits, imports, inputs, leftovers, lineage, noise, randomness
 from upwell._worker.checkpoints import origins, segments
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
@@ -61,6 +61,9 @@ def main() -> None:
     if starter:
         with contextlib.suppress(OSError):
             os.write(control, b"R")
+    else:  # If its node is killed, nobody else is left to end what the workers have started.
+        signal.signal(signal.SIGPWR, lambda *_: _native.Leftovers.end_group())
+        _native.Leftovers.outlive_parent()
     while (keys := _await_requests(control, others, surroundings, variables)) is not None:
         for origin in others.poll(keys) if others else [Origin(key, has_variables=True) for key in keys]:
             if pid := _fork():
@@ -79,6 +82,8 @@ def main() -> None:
             while True:
                 os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
                 _report_ends(reports)
+    else:
+        _native.Leftovers.end_group()
 
 
 def _await_requests(
@@ -96,10 +101,17 @@ def _await_requests(
 
 
 def _report_ends(control: int) -> None:
-    with contextlib.suppress(OSError):  # It has no workers, or no node.
+    """What a worker has started is ended first, since the node then lets its work run again."""
+    endings = []
+    with contextlib.suppress(ChildProcessError):
         while (ending := os.waitpid(-1, os.WNOHANG))[0]:
-            _workers.discard(ending[0])
-            os.write(control, _REPORT.pack(ending[0], _ENDED, ending[1]))
+            endings.append(ending)
+    if endings:
+        _native.Leftovers.sweep()
+    for pid, status in endings:
+        _workers.discard(pid)
+        with contextlib.suppress(OSError):  # It has no node.
+            os.write(control, _REPORT.pack(pid, _ENDED, status))
 
 
 def _hand_over_output(control: int) -> None:
@@ -136,6 +148,7 @@ def preload() -> None:
     with contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
         importlib.import_module("numpy.random")
     exits.install()
+    leftovers.install()
     imports.note_reads()
     inputs.install()
     randomness.install()
@@ -163,6 +176,8 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
         _native.die_with_parent()
         if os.getppid() == template:  # Or else it died too early for that to notice.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            signal.signal(signal.SIGPWR, signal.SIG_DFL)
+            _native.Leftovers.begin_worker()
             exits.overhear_termination()
             _hand_over_output(control)
             _native.Spooler.listen_for_faults()  # First, so that its turn comes after the stack is written.

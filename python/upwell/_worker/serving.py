@@ -27,7 +27,7 @@ from upwell._native import (
 from upwell._process import process, thread
 from upwell._recording import told
 from upwell._submission import unpack
-from upwell._worker import checkpoints, failures, gpus, interruptions, noise, randomness
+from upwell._worker import checkpoints, failures, gpus, interruptions, leftovers, noise, randomness
 from upwell._worker.actors import HostedActor
 from upwell._worker.inputs import appends, made, maps, outside, owned, queues
 from upwell._worker.library import Library
@@ -153,6 +153,8 @@ class Worker:
     def _clean_up(self) -> None:
         if process.actor:
             process.actor.clean_up()
+        if leftovers.has_started:
+            leftovers.end_task()
         self._output.finish_lines()
 
     def is_saved_with_reply(self, run: Run) -> bool:
@@ -279,6 +281,8 @@ class Worker:
             _take_noise()
             queues.end_task()
             owned.end_task()
+            if leftovers.has_started:
+                leftovers.end_task()
             if self.snapshots.is_in_use:
                 self.snapshots.end_task(run)
             told.clear()

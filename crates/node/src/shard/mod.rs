@@ -33,6 +33,7 @@ use self::sessions::{Burst, Callers, Census, Desk, Pairing, QuotaTimer, Reads, R
 use self::upkeep::Keeper;
 use crate::blobs::Blobs;
 use crate::context::Context;
+use crate::io::Output;
 use crate::replay::Inheritance;
 
 pub(crate) struct Shard {
@@ -197,6 +198,7 @@ impl Shard {
                 if let Some(worker) = executor.worker_of(actor)
                     && !self.interruptions.is_departing(worker)
                 {
+                    cx.outbox.push(Output::SpareSetApart(worker));
                     self.reception().close(cx, worker);
                 }
             }
@@ -320,6 +322,10 @@ impl Shard {
         self.follow_up(cx);
         loop {
             while let Some(worker) = self.interruptions.poll(cx, &mut self.ledger, &self.executor) {
+                // An actor goes on elsewhere, and starts them again.
+                if self.executor.actor_on(worker).is_none() {
+                    cx.outbox.push(Output::SpareSetApart(worker));
+                }
                 self.reception().close(cx, worker);
             }
             self.poll_drain(cx);

@@ -7,6 +7,7 @@ use rustix::process::{
     Pid, PidfdFlags, Signal, getpgid, getpriority_process, pidfd_open, pidfd_send_signal, setpriority_process,
 };
 use upwell_link::cores;
+use upwell_link::leftovers::{self, Spared};
 
 /// It becomes readable when the process ends.
 pub struct Process(OwnedFd, Pid);
@@ -54,13 +55,24 @@ impl Process {
         is_read.then(|| time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000)
     }
 
-    /// Those in its process group, since one that has a group of its own is meant to last. This one is left stopped,
-    /// so that it cannot replace them.
-    pub fn kill_descendants(&self) {
-        let (Ok(()), Ok(group)) = (pidfd_send_signal(&self.0, Signal::STOP), getpgid(Some(self.1))) else { return };
+    /// For a worker. Lets these of its processes outlast it.
+    pub fn release(&self, spared: Spared) {
+        if !self.children().is_empty() {
+            leftovers::release(self.1, spared);
+        }
+    }
+
+    fn children(&self) -> Vec<Process> {
         let threads = fs::read_dir(format!("/proc/{}/task", self.pid())).into_iter().flatten().flatten();
         let lists: String = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
-        for child in lists.split_whitespace().filter_map(|pid| Process::open(pid.parse().ok()?).ok()) {
+        lists.split_whitespace().filter_map(|pid| Process::open(pid.parse().ok()?).ok()).collect()
+    }
+
+    /// Those in its process group. The rest are left to the sweep that follows its end. This one is left stopped, so
+    /// that it cannot replace them.
+    pub fn kill_descendants(&self) {
+        let (Ok(()), Ok(group)) = (pidfd_send_signal(&self.0, Signal::STOP), getpgid(Some(self.1))) else { return };
+        for child in self.children() {
             if getpgid(Some(child.1)) == Ok(group) {
                 child.kill_descendants();
                 child.kill();

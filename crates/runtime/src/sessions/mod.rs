@@ -26,7 +26,7 @@ use rustix::net::Shutdown;
 use session::{Engagement, Role, Session, slice_for};
 pub use template::{Template, WORKER_ENVIRONMENT};
 use tracing::warn;
-use upwell_link::unix;
+use upwell_link::{leftovers::Spared, unix};
 use upwell_node::Input;
 use upwell_protocol::session::{Notice, Op, Reply};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
@@ -247,13 +247,17 @@ impl Sessions {
         }
     }
 
-    /// Kills a worker. Its session ends once all that it wrote has been read.
     pub fn favour(&mut self, now: Time, id: SessionId) {
         if let Some(worker) = self.lines.get(id.0).and_then(|line| line.state.process.as_ref()) {
             self.favours.grant(now, id, worker);
         }
     }
 
+    pub fn spare_set_apart(&mut self, id: SessionId) {
+        self.lines.get(id.0).iter().flat_map(|line| &line.state.process).for_each(|it| it.release(Spared::SetApart));
+    }
+
+    /// Kills a worker. Its session ends once all that it wrote has been read.
     pub fn dismiss(&mut self, id: SessionId) {
         if let Some(line) = self.lines.get(id.0) {
             line.state.is_dismissed = true;

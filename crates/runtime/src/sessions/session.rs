@@ -3,6 +3,7 @@
 use std::process::ExitStatus;
 
 use upwell_link::cores::{ACTOR_SLICE, TASK_SLICE};
+use upwell_link::leftovers::Spared;
 use upwell_node::Input;
 use upwell_protocol::session::Reply;
 use upwell_protocol::wire::Hello;
@@ -77,8 +78,10 @@ impl Session {
 
     /// Work that is ended takes its subprocesses with it. What a finished task has left running is not touched.
     pub fn kill_subprocesses(&self) {
-        if let Some(process) = self.process.as_ref().filter(|_| self.engagement != Engagement::Idle) {
-            process.kill_descendants();
+        match (&self.process, self.engagement) {
+            (Some(process), Engagement::Idle) => process.release(Spared::All),
+            (Some(process), _) => process.kill_descendants(),
+            (None, _) => {}
         }
     }
 

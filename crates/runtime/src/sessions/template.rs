@@ -15,6 +15,7 @@ use std::{env, io};
 use rustix::net::SendFlags;
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 use tracing::warn;
+use upwell_link::leftovers;
 use upwell_protocol::{Duration, Time, Variables};
 
 use crate::mailbox::{Event, Mailbox};
@@ -191,8 +192,11 @@ fn supervise(mut command: Command, started: Sender<Process>) -> io::Result<ExitS
     let mut child = command.spawn()?;
     let _ = started.send(Process::open(child.id())?);
     let pid = Pid::from_child(&child);
+    // An earlier node may have been killed together with its template.
+    leftovers::sweep(None);
     // Until it is reaped its number is not used again, so the group is still its workers and their children.
     rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT))?;
     let _ = process::kill_process_group(pid, Signal::KILL);
+    leftovers::sweep(Some(pid));
     child.wait()
 }

@@ -363,7 +363,7 @@ impl Process {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));
                 }
             }
-            Output::Favour(_) | Output::Keep(_) => {}
+            Output::Favour(_) | Output::SpareSetApart(_) | Output::Keep(_) => {}
             Output::Dismiss(id) => {
                 if let Some(worker) = self.worker(id) {
                     worker.die(false, cx);

@@ -1,0 +1,148 @@
+//! Ending the processes that a worker has started, whatever has become of their parents, groups and sessions.
+//!
+//! A replay starts a child again, and must not meet the first one. So a worker has a *mark*, which all that it starts
+//! inherits, and a process whose mark is that of no living worker is a *leftover*. What no replay would start again is
+//! *released*: its mark is taken off.
+//!
+//! The mark is a number in the limit on real-time scheduling, of some hundred thousand years. All state is in the
+//! kernel, so a restored image has none to put right.
+
+use std::time::{Duration, Instant};
+use std::{fs, ptr, thread};
+
+use rustix::process::{Pid, PidfdFlags, Signal, getpgid, getpid, pidfd_open, pidfd_send_signal};
+
+/// From the top: two bits that say that it is a mark, the worker's PID, a random number, and the number of a command.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Mark(pub u64);
+
+const TAG: u64 = 0b01 << 62;
+const PID_SHIFT: u32 = 40;
+const COMMAND_BITS: u32 = 20;
+/// A process holds its ports and locks until its memory has been freed. One that is stuck on a disk may never end.
+const PATIENCE: Duration = Duration::from_secs(2);
+const POLL_PERIOD: Duration = Duration::from_millis(1);
+/// These remove the shared memory of a process that has died, and then end by themselves.
+const JANITORS: [&str; 2] = ["resource_tracker", "torch_shm_manager"];
+
+impl Mark {
+    /// `None` unless this process is a worker.
+    pub fn own() -> Option<Mark> {
+        Mark::of_worker(getpid())
+    }
+
+    fn of_worker(pid: Pid) -> Option<Mark> {
+        Mark::of(pid).filter(|mark| mark.worker() == Some(pid))
+    }
+
+    fn of(pid: Pid) -> Option<Mark> {
+        limit_of(pid).map(|limit| limit.rlim_cur).filter(|limit| limit >> 62 == TAG >> 62).map(Mark)
+    }
+
+    /// For this process, as a new worker.
+    pub fn draw() -> Mark {
+        let random = u64::from_le_bytes(crate::random()) % (1 << PID_SHIFT);
+        Mark(TAG | u64::from(getpid().as_raw_pid().cast_unsigned()) << PID_SHIFT | random).for_command(0)
+    }
+
+    /// The same worker's. What it starts in any other way has the number 0.
+    pub fn for_command(self, number: u64) -> Mark {
+        Mark(self.0 >> COMMAND_BITS << COMMAND_BITS | (number % (1 << COMMAND_BITS)))
+    }
+
+    /// It has no effect if the machine has a lower limit of its own.
+    pub fn wear(self) {
+        set_limit(getpid(), self.0);
+    }
+
+    fn worker(self) -> Option<Pid> {
+        Pid::from_raw(((self.0 ^ TAG) >> PID_SHIFT) as i32)
+    }
+
+    fn is_kin_of(self, other: Mark) -> bool {
+        self.for_command(0) == other.for_command(0)
+    }
+}
+
+/// Which of a worker's processes are to outlast it.
+#[derive(Clone, Copy)]
+pub enum Spared {
+    All,
+    /// Those that have a process group other than the worker's.
+    SetApart,
+    Command(u64),
+}
+
+pub fn release(worker: Pid, spared: Spared) {
+    let (Some(own), group) = (Mark::of_worker(worker), getpgid(Some(worker))) else { return };
+    let is_spared = |pid, mark: Mark| match spared {
+        Spared::All => mark.is_kin_of(own),
+        Spared::SetApart => mark.is_kin_of(own) && getpgid(Some(pid)) != group,
+        Spared::Command(number) => mark == own.for_command(number),
+    };
+    repeat(|pid, mark| pid != worker && is_spared(pid, mark) && set_limit(pid, libc::RLIM_INFINITY));
+}
+
+/// Kills every leftover on this machine, and waits for them. The workers of the `doomed` process group count as dead.
+pub fn sweep(doomed: Option<Pid>) {
+    let is_alive = |mark: Mark| {
+        mark.worker().is_some_and(|worker| {
+            Mark::of(worker).is_some_and(|its| its.is_kin_of(mark))
+                && (doomed.is_none() || getpgid(Some(worker)).ok() != doomed)
+                && is_running(worker)
+        })
+    };
+    repeat(|pid, mark| {
+        // A worker's mark in another namespace has a PID that means nothing here.
+        if is_alive(mark) || !is_running(pid) || !is_in_this_namespace(pid) || is_janitor(pid) {
+            return false;
+        }
+        let process = pidfd_open(pid, PidfdFlags::empty()).ok().filter(|_| Mark::of(pid) == Some(mark));
+        process.is_some_and(|process| pidfd_send_signal(process, Signal::KILL).is_ok())
+    });
+}
+
+/// Offers each marked process to `act`, until that acts on none. One may have forked meanwhile.
+fn repeat(mut act: impl FnMut(Pid, Mark) -> bool) {
+    let began = Instant::now();
+    loop {
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let pids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+        let count = pids.filter(|pid| Mark::of(*pid).is_some_and(|mark| act(*pid, mark))).count();
+        if count == 0 || began.elapsed() > PATIENCE {
+            return;
+        }
+        thread::sleep(POLL_PERIOD);
+    }
+}
+
+/// A process whose main thread has ended looks like a zombie while its other threads run.
+fn is_running(pid: Pid) -> bool {
+    const THREADS_AFTER_STATE: usize = 16;
+    let stat = fs::read(format!("/proc/{}/stat", pid.as_raw_pid())).unwrap_or_default();
+    let stat = String::from_utf8_lossy(&stat);
+    let mut fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    fields.next().is_some_and(|state| !["Z", "X"].contains(&state) || fields.nth(THREADS_AFTER_STATE) != Some("1"))
+}
+
+fn is_in_this_namespace(pid: Pid) -> bool {
+    let theirs = fs::read_link(format!("/proc/{}/ns/pid", pid.as_raw_pid()));
+    theirs.is_ok_and(|theirs| fs::read_link("/proc/self/ns/pid").is_ok_and(|ours| ours == theirs))
+}
+
+fn is_janitor(pid: Pid) -> bool {
+    let command = fs::read(format!("/proc/{}/cmdline", pid.as_raw_pid())).unwrap_or_default();
+    JANITORS.iter().any(|name| String::from_utf8_lossy(&command).contains(name))
+}
+
+fn limit_of(pid: Pid) -> Option<libc::rlimit> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: it writes only to the local variable that it is given.
+    (unsafe { libc::prlimit(pid.as_raw_pid(), libc::RLIMIT_RTTIME, ptr::null(), &mut limit) } == 0).then_some(limit)
+}
+
+fn set_limit(pid: Pid, soft: u64) -> bool {
+    let Some(limit) = limit_of(pid).map(|limit| libc::rlimit { rlim_cur: soft, ..limit }) else { return false };
+    // SAFETY: it only reads the local variable that it is given.
+    unsafe { libc::prlimit(pid.as_raw_pid(), libc::RLIMIT_RTTIME, &limit, ptr::null_mut()) == 0 }
+}

@@ -1,0 +1,57 @@
+//! A worker's side of [`upwell_link::leftovers`].
+
+use pyo3::prelude::*;
+use rustix::process::{Signal, getpgrp, getpid, kill_current_process_group, set_parent_process_death_signal};
+use upwell_link::leftovers::{self, Mark, Spared};
+
+#[pyclass(module = "upwell._native", frozen)]
+pub struct Leftovers;
+
+#[pymethods]
+impl Leftovers {
+    #[staticmethod]
+    fn begin_worker() {
+        Mark::draw().wear();
+    }
+
+    #[staticmethod]
+    fn worker() -> u64 {
+        Mark::own().map_or(0, |mark| mark.for_command(0).0)
+    }
+
+    #[staticmethod]
+    fn begin_command(number: u64) {
+        Mark::own().into_iter().for_each(|mark| mark.for_command(number).wear());
+    }
+
+    #[staticmethod]
+    fn release_command(number: u64) {
+        leftovers::release(getpid(), Spared::Command(number));
+    }
+
+    #[staticmethod]
+    fn release_set_apart() {
+        leftovers::release(getpid(), Spared::SetApart);
+    }
+
+    #[staticmethod]
+    pub fn release_all() {
+        leftovers::release(getpid(), Spared::All);
+    }
+
+    #[staticmethod]
+    fn sweep() {
+        leftovers::sweep(None);
+    }
+
+    #[staticmethod]
+    fn outlive_parent() -> std::io::Result<()> {
+        Ok(set_parent_process_death_signal(Some(Signal::POWER))?)
+    }
+
+    #[staticmethod]
+    fn end_group() {
+        leftovers::sweep(Some(getpgrp()));
+        _ = kill_current_process_group(Signal::KILL);
+    }
+}

@@ -1,0 +1,108 @@
+"""What a worker starts ends with it, so that a replay never meets the child of an earlier run.
+
+This module says what is to last instead, since no replay would start it again: what a command has left running once the
+code has seen that end, and what a finished task has let go of. See `crates/link/src/leftovers.rs`.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import itertools
+import os
+import posix
+import sys
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+from upwell._native import Leftovers
+from upwell._worker.imports import when_imported
+
+has_started = False
+"""The present task has started a process."""
+_running: dict[int, weakref.ref[Any]] = {}
+"""Each `Popen` that has not been seen to end, by the number of its command."""
+_numbers = itertools.count(1)
+_swept_by = 0
+
+
+def install() -> None:
+    """Before any other stand-in, so that these see only the commands that are really run."""
+    real_system = os.system
+
+    @functools.wraps(real_system)
+    def system(command: Any) -> int:
+        with _command() as number:
+            status = real_system(command)
+        Leftovers.release_command(number)
+        return status
+
+    for module in os, posix:
+        vars(module).update(system=system)
+    os.register_at_fork(before=_note_start)
+    when_imported("subprocess", _adapt)
+    when_imported("asyncio.base_subprocess", _adapt_transports)
+
+
+def end_task() -> None:
+    global has_started
+    has_started = False
+    Leftovers.release_set_apart()
+    for number, reference in list(_running.items()):
+        if (popen := reference()) is None or popen in sys.modules["subprocess"]._active:
+            _release(number)
+
+
+def _note_start() -> None:
+    """The first time, an earlier run may have died here together with all that could have swept up after it."""
+    global has_started, _swept_by
+    has_started = True
+    if _swept_by != (worker := Leftovers.worker()) and worker:
+        _swept_by = worker
+        Leftovers.sweep()
+
+
+@contextlib.contextmanager
+def _command() -> Iterator[int]:
+    _note_start()
+    Leftovers.begin_command(number := next(_numbers))
+    try:
+        yield number
+    finally:
+        Leftovers.begin_command(0)
+
+
+def _release(number: int) -> None:
+    if _running.pop(number, None):
+        Leftovers.release_command(number)
+
+
+def _adapt(subprocess: Any) -> None:
+    execute, handle_end = subprocess.Popen._execute_child, subprocess.Popen._handle_exitstatus
+
+    @functools.wraps(execute)
+    def executing(self: Any, *args: Any, **keywords: Any) -> None:
+        with _command() as number:
+            execute(self, *args, **keywords)
+        self._upwell_number, _running[number] = number, weakref.ref(self)
+
+    @functools.wraps(handle_end)
+    def ending(self: Any, *args: Any, **keywords: Any) -> None:
+        handle_end(self, *args, **keywords)
+        # `subprocess` also collects those that the code has dropped, which a replay does start again.
+        if _running and sys._getframe(2).f_code.co_name not in ("_cleanup", "__del__"):
+            _release(getattr(self, "_upwell_number", 0))
+
+    subprocess.Popen._execute_child, subprocess.Popen._handle_exitstatus = executing, ending
+
+
+def _adapt_transports(module: Any) -> None:
+    exited = module.BaseSubprocessTransport._process_exited
+
+    @functools.wraps(exited)
+    def exiting(self: Any, status: int) -> None:
+        _release(getattr(self._proc, "_upwell_number", 0))
+        exited(self, status)
+
+    module.BaseSubprocessTransport._process_exited = exiting
