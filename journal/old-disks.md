@@ -46,6 +46,8 @@ stale one for certain. If both did, the one with fewer members, and then the low
   At first it also waited for that sync. That changed the order of joining, and two tests of scale turned out to pass only for some orders (102 messages for a limit of 100). It no longer waits, so
   a power cut within those milliseconds, as one of the first nodes joins, still needs `upwell resume`. So does one just before.
 - An emptied voter learns the state from the others, and writes it down. After a second restart it would have passed for a good disk, so the record says how it began.
+- A voter wrote a change down only if it had been asked to accept it. One that heard of it as news, the other two having been quicker, did not. With their disks bad, the good machine then lacked the
+  last view, and the coordinator's tests found two with one version. It now writes that too.
 - A node without a seat used to take any state of its history, and so overwrote the later version that it remembered.
 
 ## Evidence

@@ -142,7 +142,8 @@ impl Ledger {
     pub fn commit(&mut self, delta: Arc<Delta>, outbox: &mut Outbox) {
         let Some(state) = self.state.as_mut().filter(|state| state.position() == delta.base) else { return };
         apply(Arc::make_mut(state), &delta);
-        self.advanced(delta.council.is_some(), outbox);
+        let is_written = self.accepted.as_ref().is_some_and(|accepted| accepted.delta == delta);
+        self.advanced(delta.council.is_some(), is_written, outbox);
         if self.recent.len() == RECENT_DELTAS {
             self.recent.pop_front();
         }
@@ -157,7 +158,7 @@ impl Ledger {
             let new_council = state.council.id != before.council;
             self.state = Some(state);
             self.recent.clear();
-            self.advanced(new_council, outbox);
+            self.advanced(new_council, false, outbox);
         }
     }
 
@@ -188,15 +189,17 @@ impl Ledger {
         self.ahead.map(|_| self.next_pull)
     }
 
-    fn advanced(&mut self, new_council: bool, outbox: &mut Outbox) {
+    /// `is_written` if the disk has this change already, as a proposal.
+    fn advanced(&mut self, new_council: bool, is_written: bool, outbox: &mut Outbox) {
         self.accepted = None;
         self.next_pull = Time::default();
         if let Some(state) = &self.state {
             outbox.stamp_with(state);
             self.was_emptied &= !topology::is_living(&state.view, self.me);
         }
-        if new_council {
-            self.promised = None;
+        self.promised.take_if(|_| new_council);
+        // A voter that a majority did without may yet have the only good disk.
+        if new_council || (!is_written && self.state.as_ref().is_some_and(|it| it.council.includes(self.me.node))) {
             self.write(outbox);
         }
     }
