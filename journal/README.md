@@ -278,6 +278,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O144](bugs/O144-shutdown-in-a-job.md): a submitted script's `shutdown()` left its groups and named actors in the way of its next `init()`.
 - [O150](bugs/O150-thread-cannot-close.md): a script's thread could not close what it had opened during an attempt at a snapshot.
 - [O290](bugs/O290-preemption-and-ended-children.md): Slurm's warning killed a worker whose only child had long ended. **Still open, in whole or in part.**
+- [O420](bugs/O420-children-outlive-their-worker.md): a crashed worker's simulator lived on, and was stepped twice.
 - [O295](bugs/O295-slurm-node-killed-as-it-starts.md): under Slurm, a node that was killed as it started was not started again.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
