@@ -1,21 +1,24 @@
 # Bug S21: fixed.
-"""/dev/shm is emptied while the nodes run, as systemd does when their user logs out. Later all three are killed, and
-the two that are started again wait for the third. Right: they have kept their watermarks, and go on."""
+"""/dev/shm is emptied while the nodes run, as systemd does when their user logs out. Later all are killed, and one
+that does not vote stays away. Its shard waits for it. Right: the other copies have kept their watermarks, and go on."""
 
 from _tools import *
 
 
 def main():
     sh("mount -t tmpfs shm /dev/shm")
-    *survivors, _ = machines = [Machine(n) for n in (1, 2, 3)]
+    machines = [Machine(n) for n in range(1, 7)]
     address = address_of(form(machines), *machines)
-    assert ask(address, DEPOSIT) == "100"
+    voters = [node["id"] for node in status(address)["nodes"] if "voter" in node["roles"]]
+    [last] = [machine for machine in machines if machine.id not in voters]
+    assert ask(address_of(address, last), DEPOSIT) == "100"
     if not CONTROL:
         sh("rm -r /dev/shm/upwell-*")
-    wait_until(lambda: sum(file.stat().st_size > 0 for file in Path("/dev/shm").glob("upwell-*/*")) == 3, 10)
+    wait_until(lambda: sum(file.stat().st_size > 0 for file in Path("/dev/shm").glob("upwell-*/*")) == 6, 10)
     kill_nodes(*machines)
-    for machine in survivors:
-        machine.start()
+    for machine in machines:
+        if machine is not last:
+            machine.start()
     return differs(ask(address, BALANCE), "100")
 
 
