@@ -47,7 +47,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) ·
 [what every node wants at once](popular-things.md) · [when the network is full](congestion.md) · [large values in pieces](flow-control.md) · [nodes that tipped over](parcels.md) · [overflow that lasts](standing-credit.md) · [replaying on a crowded machine](crowded-replays.md)
 
-**What users meet.** [A job keeps its code](a-job-keeps-its-code.md) · [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
+**What users meet.** [A job keeps its code](a-job-keeps-its-code.md) · [what was under way at a death](unknown-outcomes.md) · [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
 [results that a kill could overtake](overtaken-results.md) · [full disks](full-disks.md) · [replays that differ](divergence.md) ·
 [a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) ·
 [debugging in one process](one-process-debugging.md) · [watching](watching.md) · [replay under a debugger](replay-under-a-debugger.md)
@@ -95,7 +95,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C148](bugs/C148-cancel-went-round.md): a recursive cancel went round for ever in a history that named its own step.
 - [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work.
 - [F2](bugs/F2-imitations.md): the imitations lost writes and removed files.
-- [F3](bugs/F3-own-changes.md): a re-run met its own changes. **Still open, in whole or in part.**
+- [F3](bugs/F3-own-changes.md): a re-run met its own changes.
 - [F4](bugs/F4-anothers-answer.md): a replay was given the answer to another request.
 - [F5](bugs/F5-half-live.md): a replay was half recorded and half live. **Still open, in whole or in part.**
 - [F6](bugs/F6-memory-maps.md): an update to an actor's memory map was applied twice. **Still open, in whole or in part.**
@@ -289,7 +289,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R7](bugs/R7-lapsed-session.md): a lapsed exclusive session changed a reply that had been read.
 - [R8](bugs/R8-actor-dies-of-its-replay.md): an actor died for good when its replay differed. **Still open, in whole or in part.**
 - [R9](bugs/R9-open-call-or-stream-ended.md): an open call or a generator that differed was ended. **Still open, in whole or in part.**
-- [R10](bugs/R10-retry-given-fatal-input.md): a task's only retry was fed the input that had killed it. **Still open, in whole or in part.**
+- [R10](bugs/R10-retry-given-fatal-input.md): a task's only retry was fed the input that had killed it.
 - [R11](bugs/R11-arguments-put-off-the-image.md): large arguments put off an actor's first image for ever.
 - [R20](bugs/R20-actor-reports-on-its-process.md): an actor that reported on its own process died at its first recovery.
 - [R21](bugs/R21-call-on-another-thread.md): a replay ran a call on another of its actor's threads.

@@ -41,3 +41,5 @@ its tape, changes included ([A2](A2-kills-redraw-inputs.md)). Keeping them would
 **A retry acted on a log that was not saved.** If a worker died while it waited for the save ahead of a change, its retry on the same node found that
 entry, and made the change without waiting. If the node was cut off and was then lost, the change was made again (`tests/bugs/files/run_ahead_retry_moves_unsaved.py`).
 Now a re-run waits once for the log that it was given, as it first touches the outside world.
+
+**A command or a request that was under way** is made again with a warning, or raises if there are no retries: see [what was under way](../unknown-outcomes.md).

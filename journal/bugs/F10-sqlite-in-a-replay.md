@@ -24,3 +24,5 @@ connection, and does not cover a database that is attached in memory. The values
 
 **What no engine can give.** A death in the act of committing leaves no sign of who made a change. An update whose outcome is the same a second time, or a statement that commits by
 itself, may then be made twice. A transaction that a third party has overtaken is taken to be committed, and the user is told.
+
+**A commit that the file does not settle,** which is an update or a statement that commits by itself, is treated as [what was under way](../unknown-outcomes.md). The latter now waits for two saves. Only it has a test, in `test_unknown_outcomes.py`.

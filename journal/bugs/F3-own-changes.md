@@ -23,8 +23,10 @@ what came before it (`test_a_task_that_undoes_its_work_after_leaving_a_marker_do
 So did one that ran a command after its marker (`crashing_task_runs_a_command_and_appends_twice.py`). A command may undo anything, so it still ends the marker. But that is taken up again if every file that the task had touched
 is then as it was. That costs a save and two looks at each of up to 256 paths, for each command of a task with a marker. Not measured.
 
-**Still open.** It still forgets its changes if a request, a `Popen` or a move follows its marker (`crashing_task_moves_a_file_and_appends_twice.py`), since those may undo anything. Nothing has been tried for them.
+**What stayed open.** It still forgets its changes if a request, a `Popen` or a move follows its marker (`crashing_task_moves_a_file_and_appends_twice.py`), since those may undo anything. Nothing has been tried for them.
 So it does if a command follows the marker and one of those, or another command, came before it, or if that attempt was itself a replay.
 So does an actor's call that writes after its marker, and a task with `max_retries=1`, which has no retry to spare.
 
 And so does one that has no marker. No engine can do better there: a task that appends a line and crashes is the same program whether that is a row, or the count of its attempts for another to read.
+
+**What is promised now.** No engine can do better, so the driver is told, and this is among what is not promised: see [what was under way](../unknown-outcomes.md). `crashing_task_moves_a_file_and_appends_twice.py` asks for one row, or for two and the warning.

@@ -35,3 +35,5 @@ a second to 290. And an actor that asks its own server, which comes back today, 
 
 Another trial recorded a stream's sends and receipts as those of datagrams are. An actor that used `loop.sock_recv` then lived, but went on with its conversation on a new connection, and was given a wrong answer with no warning.
 Nothing has been tried for its own child, or for a thread's socket.
+
+An open conversation that is sent again is now [reported](../unknown-outcomes.md), and its reset is among what is not promised.

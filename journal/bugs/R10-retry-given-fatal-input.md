@@ -28,9 +28,12 @@ file as it is, and all else as it was. That is free until it changes anything, a
 **Counts.** A folder that it has listed and then changed once is a marker too, and so is a file to which it has added one line, just before or after it looked at that
 (`task_counts_its_attempts_in_a_folder.py`). A task that does so for another reason, and dies of an earlier input, uses up retries in vain until its last.
 
-Still open: a step that has no such marker forgets all or nothing, as in [F3](F3-own-changes.md). So does one that changes another file and then makes a call after its marker. And an overlapping call forgets only what it read after its last call.
+What stayed open: a step that has no such marker forgets all or nothing, as in [F3](F3-own-changes.md). So does one that changes another file and then makes a call after its marker. And an overlapping call forgets only what it read after its last call.
 A savepoint whose history was too large to keep cannot be gone back from.
 `tests/bugs/retries/task_counts_its_attempts_and_logs.py` shows the second. To show such a step its marker, and keep what it had logged since, was tried.
 That program then got past its crash, but one that appended a row for each attempt lost its second row, with no warning: writes are matched by their place.
 
 **Cost.** Up to four more attempts for each retry. `Op::Inputs`, `Reply::Replay` and a step have new flags.
+
+**A call after a followed marker.** Such a task is now shown its marker too. It keeps its clocks and its entropy, so its calls are the same, and does each later change anew, so no row is lost. The driver is told.
+`task_counts_its_attempts_and_logs.py` is right. To take a differing call as a new one [was tried, and paid twice](../unknown-outcomes.md). A step that has no marker still forgets all or nothing, and fails if its calls then differ.

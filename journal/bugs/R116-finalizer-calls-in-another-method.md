@@ -12,5 +12,11 @@
 
 **Cost.** A checkpoint with each later reply, of about 80 ms. Every collection calls a native function twice, which was not measured.
 
-**Still open.** A replay may collect before the first run ever had: `tests/bugs/reruns/finalizer_calls_first_in_a_replay.py`. Nor does every reply of an actor with threads or coroutines get a checkpoint.
+**What stayed open.** A replay may collect before the first run ever had: `tests/bugs/reruns/finalizer_calls_first_in_a_replay.py`. Nor does every reply of an actor with threads or coroutines get a checkpoint.
 To record the collections has not been tried. Close such objects explicitly.
+
+**Second fix.** While a plain actor repeats answered calls, what a finalizer submits during a collection is held, and is made as the next new call begins (`_worker/finalizers.py`). A finalizer that waits for it is given `None`.
+The first run records the call in which a finalizer first made one, and nothing is held from there on. To keep such objects from the collector was rejected, since those that free memory or files would pile up.
+To submit at once, outside the history, would repeat the call after a second death.
+
+**Still open.** An actor with threads or coroutines: `finalizer_calls_first_beside_a_thread.py`.

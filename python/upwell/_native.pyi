@@ -304,7 +304,7 @@ class Run:
 
     @property
     def max_retries(self) -> int | None:
-        """A call has none of its own."""
+        """A call has one only if its method or its options give `max_task_retries`."""
 
     @property
     def resources(self) -> dict[str, float]:

@@ -165,6 +165,8 @@ class Process:
         """That script has called `shutdown()`, though its worker stays connected."""
         self.leftovers: list[Callable[[], None]] = []
         """Each ends something that the script has made, and that its next `init()` must not find in the way."""
+        self.task: tuple[str, str, int | None] | None = None
+        """The name, the driver and the `max_retries` of the latest, for the sake of its other threads."""
         self.actor: HostedActor | None = None
         self.begin_turns: Callable[[FrameType], Any] | None = None
         """If an actor's own code is behind that frame, it takes turns from now on, and this gives the strand."""

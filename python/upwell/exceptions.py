@@ -138,6 +138,13 @@ class CallCrashedError(ActorUnavailableError, WorkerCrashedError):
     """The actor's process died in this call more often than `max_task_retries` allows. It goes on without the call."""
 
 
+class OutcomeUnknownError(RayError):
+    """A command, a request or a connection was under way at a death, in work that has asked for no retries.
+
+    It is raised where that would have been made again. Only the other side can tell whether it took effect.
+    """
+
+
 class TaskCancelledError(RayError):
     """The task or call was cancelled, or one whose result it needed."""
 

@@ -206,6 +206,8 @@ def test_a_task_that_always_crashes_of_an_input_that_it_has_logged_is_given_othe
     sink = Sink.remote()
     upwell.get(task.remote(sink))
     assert len(upwell.get(sink.read.remote())) == 1
+    (warning,) = testbed.warnings()
+    assert "reads its inputs afresh" in warning
 
 
 def test_a_task_keeps_its_inputs_if_it_is_killed_twice_at_one_point(testbed):

@@ -303,6 +303,8 @@ def test_a_server_that_is_a_child_is_started_again_and_sent_the_same(testbed):
         child.kill()
 
     assert run_through_a_death(testbed, 2, program)[1] == [1, 2, 3, 4]
+    (warning,) = testbed.warnings()
+    assert "the command python" in warning and "is made again" in warning
 
 
 def test_a_pipeline_of_children_is_replayed(testbed):
@@ -313,6 +315,8 @@ def test_a_pipeline_of_children_is_replayed(testbed):
         return int(count), first.wait(), sorter.communicate("\n".join("abcdefgh"))[0], os.popen("date +%N").read()
 
     assert once(testbed, work)[:2] == (100000, 0)
+    (warning,) = testbed.warnings()  # Nothing has waited for that one, so it may not have ended.
+    assert "the command date" in warning and "is made again" in warning
 
 
 @pytest.mark.parametrize("length", [2, 3_000_000])
@@ -814,6 +818,8 @@ def test_an_async_actors_open_stream_goes_on_only_if_it_is_given_the_same_answer
         upwell.get(client.add.remote(number))
     testbed.kill_node_of("Client")
     assert upwell.get(client.add.remote(3)) == [0, 1, 3, 6][: 4 if answers_alike else 3]
+    (warning,) = testbed.warnings()
+    assert "a conversation" in warning and "is made again" in warning
 
 
 def test_a_conversation_that_was_closed_is_not_sent_again(testbed):

@@ -404,6 +404,8 @@ def test_a_call_that_keeps_crashing_is_undone_in_spite_of_its_savepoints(testbed
     with pytest.raises(upwell.exceptions.RayError, match="as if it had not been called"):
         upwell.get(spoiling)
     assert upwell.get(fragile.read.remote()) == 1
+    (warning,) = testbed.warnings()
+    assert "reads its inputs afresh" in warning
 
 
 def test_a_marked_loop_goes_on_from_its_mark_without_any_snapshot(testbed, tmp_path):

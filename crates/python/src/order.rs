@@ -88,7 +88,8 @@ impl Run {
 
     #[getter]
     fn max_retries(&self) -> Option<u32> {
-        self.run.spec.demand().map(|demand| demand.max_retries)
+        let spec = &self.run.spec;
+        spec.demand().map(|demand| demand.max_retries).or_else(|| spec.extras.as_ref()?.max_call_retries)
     }
 
     #[getter]

@@ -20,7 +20,7 @@ from upwell._native import Noise, Recorder, Restore, Run
 from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._serialization import forwarded
-from upwell._worker import checkpoints, gpus, randomness
+from upwell._worker import checkpoints, finalizers, gpus, randomness
 from upwell._worker.exits import has_users_handler
 from upwell._worker.inputs import made, maps, native_reads, queues
 from upwell._worker.inputs.calls import CallInputs
@@ -76,6 +76,7 @@ class HostedActor:
         self.is_exiting = False
         self.has_finalizers = False
         """One has made a call while the collector ran."""
+        self._held_calls = finalizers.HeldCalls()
         self.uses_gpu = gpus.is_in_use()
         self._must_report_restart = False
         self.midway: Midway | None = None
@@ -268,8 +269,13 @@ class HostedActor:
 
     def needs_saving_for_finalizers(self) -> bool:
         """The collector would run at other moments in a replay, so no finished call must be replayed."""
-        self.has_finalizers |= Noise.take_collectors_calls()
+        if Noise.take_collectors_calls() and not self.has_finalizers:
+            self.has_finalizers = True
+            finalizers.note_call()
         return self.has_finalizers
+
+    def begin_recovered_call(self, run: Run) -> None:
+        self.has_finalizers |= self._held_calls.begin_call(run, may_hold=self.background is None)
 
     def is_due_at_birth(self, run: Run) -> bool:
         """Whether its constructor's reply needs a checkpoint."""

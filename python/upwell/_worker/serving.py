@@ -205,12 +205,15 @@ class Worker:
                     loaded = self._library.for_run(run)
                     function = thread.function = loaded.target
                     thread.attachment, captures = loaded.attachment, loaded.captures
-                    self._output.driver = run.driver
+                    self._output.driver = driver = run.driver
+                    process.task = label, driver, run.max_retries
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
                     if maps.paths:
                         maps.begin_call()
+                    if process.actor.recovered:
+                        process.actor.begin_recovered_call(run)
                     if appends.has_threads:
                         appends.note_step()
                     if process.actor.midway is not None:

@@ -1,7 +1,6 @@
-# Bug R116: open.
-# Symptom: "got ActorDiedError"
+# Bug R116: fixed.
 """An actor's methods make objects that are in cycles, and whose `__del__` makes a call. The collector first runs in
-its replay, and the actor is dead for good. It should go on."""
+its replay, and the actor is dead for good. It should go on, and each call be made once."""
 
 import gc
 
@@ -12,8 +11,13 @@ IS_LATER = f"{DIR}/later"
 
 @ray.remote(num_cpus=0)
 class Licences:
+    returned = ()
+
     def give_back(self, number):
-        pass
+        self.returned = sorted([*self.returned, number])
+
+    def tell(self):
+        return self.returned
 
 
 class Episode:
@@ -49,13 +53,15 @@ class Runner:
 
 def main():
     start()
-    runner = Runner.remote(Licences.remote())
+    runner = Runner.remote(licences := Licences.remote())
     for _ in range(8):
         get(runner.run.remote())
     node = node_of("actors", "Runner")
     Path(IS_LATER).touch()
     kill(node)
-    return differs(answer(runner.run.remote()), 9)
+    episodes = answer(runner.run.remote())
+    until(lambda: len(get(licences.tell.remote())) >= 9, 5)
+    return differs((episodes, get(licences.tell.remote())), (9, [*range(1, 10)]))
 
 
 run(main)

@@ -1,5 +1,4 @@
-# Bug R10: open.
-# Symptom: "got WorkerCrashedError"
+# Bug R10: fixed.
 """A task counts its attempts in a file, writes a note, logs the time to an actor, and crashes the first time. To count
 again it must forget the time too. Its call then differs from the logged one, and it fails with retries to spare.
 It should get past its crash."""

@@ -25,7 +25,19 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, disks, entropy, handles, locations, markers, outside, owned, room, sites
+from upwell._worker.inputs import (
+    branches,
+    disks,
+    entropy,
+    handles,
+    locations,
+    markers,
+    outside,
+    owned,
+    repeats,
+    room,
+    sites,
+)
 from upwell._worker.inputs.outside import Request, Summary
 from upwell._worker.overlap.origins import users_request
 from upwell._worker.overlap.spawning import here
@@ -198,9 +210,13 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
                 watch.imitate(past[0])
             return request.outcome()
 
+        was_under_way = request.was_begun
+
         def run_and_watch() -> Any:
             watch.begin()
             try:
+                if was_under_way:
+                    repeats.allow(_name_of(options))
                 result = act()
             finally:
                 trace = watch.end()
@@ -221,6 +237,13 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         return result
 
     return _run_command
+
+
+def _name_of(options: dict[str, Any]) -> str:
+    words = options["args"]
+    first = words if isinstance(words, str | bytes | os.PathLike) else next(iter(words), "")
+    program = next((word for word in os.fsdecode(first).split() if "=" not in word), "")
+    return f"the command {os.path.basename(program)}"
 
 
 def _output_bytes(result: Any) -> int:
@@ -260,7 +283,12 @@ class _Child:
             if isinstance(options.get("stdin"), _Pipe):
                 options["stdin"] = options["stdin"].hand_to(child)
 
+            # A library's helper is only being brought back.
+            was_under_way = request.was_begun and trace is None and asker[1] is sites.Author.USER
+
             def start_for_real() -> None:
+                if was_under_way:
+                    repeats.allow(_name_of(options))
                 watch.begin()
                 start(self, **options | {"args": locations.present_command(options["args"])})
 

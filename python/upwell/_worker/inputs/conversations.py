@@ -1,7 +1,8 @@
 """What a step has said on a socket, from connecting to closing. One that the log says was closed is not sent again.
 
 A replay leaves its socket unconnected, and so always ready, and is given the answers while it says the same.
-One that was open at the death is not in the log, since only sending it again can bring the server to where it was.
+One that was open at the death is not in the log, since only sending it again can bring the server to where it was:
+see `repeats`.
 """
 
 from __future__ import annotations
@@ -25,8 +26,8 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._native import Recorder
-from upwell._recording import replayed, site_of
-from upwell._worker.inputs import branches, datagrams, entropy, outside, responses, sites
+from upwell._recording import recall, record, site_of
+from upwell._worker.inputs import branches, datagrams, entropy, outside, repeats, responses, sites
 from upwell._worker.inputs.outside import Request
 from upwell._worker.overlap.spawning import here
 
@@ -34,6 +35,7 @@ _ANSWER_BYTES = 100
 """What it takes to keep an empty one."""
 _HANDSHAKE = b"\x16\x03"
 """Of TLS that is not `ssl.SSLSocket`'s, and so is seen only encrypted, by keys that native code has drawn."""
+_WAS_SILENT = 1
 _PATIENCE_S, _TICK_S = 5.0, 0.001
 _UNFOLLOWED = "fileno", "detach", "recvfrom", "recvfrom_into", "recvmsg", "recvmsg_into", "sendto"
 _ADDRESSES = "getpeername", "getsockname"
@@ -76,8 +78,10 @@ class _Conversation:
     wire: Any = _raw
     """What sends and receives for it."""
 
-    def __init__(self, log: Callable[[Any], None]) -> None:
-        self.thread = threading.get_ident()
+    site: int | None = None
+
+    def __init__(self, log: Callable[[Any], None], site: int | None = None) -> None:
+        self.thread, self.site = threading.get_ident(), site
         self.inner: list[Any] = []
         """The entries of the connections that its client has made beside it. None is one that cannot be replayed."""
         self._log, self._branch = log, Recorder.branch()
@@ -94,6 +98,14 @@ class _Conversation:
 
     def give_up(self, sock: Any) -> None:
         _open.pop(id(sock), None)  # Another thread may have done so.
+
+    def note_unrecorded_use(self) -> None:
+        """If it is the first, that is a request which is logged by itself, or one that is meant to be repeated."""
+        if self.site is not None and not self._sent_bytes and self.thread == threading.get_ident():
+            was_paused = Recorder.set_paused(False)
+            if Recorder.is_recording():
+                record(self.site ^ _WAS_SILENT, None)
+            Recorder.set_paused(was_paused)
 
     def send(self, sock: Any, name: str, data: Any, *args: Any) -> Any:
         try:
@@ -332,14 +344,18 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
         return _raw.connect(sock, address)
     if outer := _held_by_client(frame, sock):
         return _connect_inner(of(outer), sock, address)
-    request = Request(replayed(sites.at(frame, "connect", outside.describe(address)), _new_site))
+    past = recall(place := sites.at(frame, "connect", outside.describe(address)))
+    site = past[0] if past else record(place, _new_site())
+    request = Request(site)
     if request.is_logged:
         _open[id(sock)] = _Replay(address, *request.outcome())
         return None
     if may_die_too(str(host)):
         return _raw.connect(sock, address)
+    if past and not recall(site ^ _WAS_SILENT):
+        repeats.allow(f"a connection to {f'{host}:{address[1]}' if isinstance(address, tuple) else address}")
     outside.save_news()
-    _open[id(sock)] = _Conversation(functools.partial(_log, request))
+    _open[id(sock)] = _Conversation(functools.partial(_log, request, site), site)
     try:
         return _raw.connect(sock, address)
     except BlockingIOError:
@@ -360,11 +376,13 @@ def _is_client_of_ssl(frame: FrameType | None) -> bool:
     return bool(names["self"].do_handshake_on_connect)
 
 
-def _log(request: Request, entry: Any) -> None:
+def _log(request: Request, site: int, entry: Any) -> None:
     """One that has only connected may have been waiting for a server to start."""
     if any(it.sent_bytes or isinstance(it.content, bytes | Exception) for it in entry[0]):
         request.end(entry)
         outside.save()
+    else:
+        record(site ^ _WAS_SILENT, None)
 
 
 def _held_by_client(frame: FrameType | None, sock: Any) -> Any:
@@ -405,6 +423,8 @@ def _new_site() -> int:
 def of(sock: Any, *, is_followed: bool = True) -> _Conversation | None:
     conversation = _open.get(id(sock))
     if conversation and not (is_followed and conversation.thread == threading.get_ident() and Recorder.is_recording()):
+        if not Recorder.is_recording():
+            conversation.note_unrecorded_use()
         conversation.give_up(sock)
         return None
     return conversation

@@ -18,7 +18,7 @@ from upwell._native import Recorder
 from upwell._process import process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, entropy, outside, relay, responses, sites
+from upwell._worker.inputs import branches, entropy, outside, relay, repeats, responses, sites
 from upwell._worker.inputs.outside import Request, Summary
 
 _EXTENSIONS = "http_version", "reason_phrase"
@@ -52,6 +52,8 @@ class _Exchange:
         self._size_bytes = 0
         self.error: Exception | None = None
         """Of the earlier attempt."""
+        is_watched = self._is_change and self._request is not None
+        was_begun = is_watched and repeats.was_begun(self._site)
         if self._request and self._request.is_logged:
             (self.sent,) = (rest and recall(self._site ^ _SENT)) or (None,)
             try:
@@ -60,6 +62,11 @@ class _Exchange:
                 self.error = error
             self._request = None
         if not self.past and not self.error:
+            if was_begun:
+                with self.failing():
+                    repeats.allow(f"a {method} request to {getattr(url, 'host', 'a server')}")
+            elif is_watched:
+                repeats.note_begun(self._site)
             outside.save_news()
 
     def _begin(self) -> Request:

@@ -20,6 +20,7 @@ from typing import Any
 from upwell._native import Branch, Recorder
 from upwell._process import process, thread
 from upwell._recording import recall, record, site_of
+from upwell._worker.inputs import repeats
 
 _MARKER = site_of("marker")
 _MAX_PATHS = 100_000
@@ -34,6 +35,8 @@ class _Step:
         """All of its threads have one marker."""
         self.marker: str | None = None
         self.is_followed = False
+        self.does_all_again = False
+        """A call has followed its marker too, and may hold the time. So it keeps its clocks and its entropy."""
         self.changes = 0
         self.outputs = 0
         """At its latest change."""
@@ -104,14 +107,18 @@ def end_call(step: bytes) -> None:
     _steps.pop(step, None)
 
 
-def is_shown(path: str) -> bool:
-    """Whether to do without what the log says of this path."""
+def is_shown(path: str | None) -> bool:
+    """Whether to do without what the log says of a request, which may be about just this path."""
     if not Recorder.sees_marker() or not (step := _step()):
         return False
+    if step.does_all_again or not path:
+        return step.does_all_again
     if step.ahead == (path := _name_of(path)):
-        if step.is_followed and Recorder.is_replaying():  # A call has followed it too.
-            return False
         if step.is_followed:
+            repeats.warn("marker", f"keeps ending its own process, so it repeats what followed its look at {path}.")
+        if step.is_followed and Recorder.is_replaying():
+            step.does_all_again = True
+        elif step.is_followed:
             Recorder.discard_past()
         step.shown, step.ahead = path, None
         step.set_marker(None)

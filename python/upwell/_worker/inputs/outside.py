@@ -116,7 +116,7 @@ class Request:
         """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
         touch()
         self._site, self._path = site, path
-        if path and markers.is_shown(path):
+        if markers.is_shown(path):
             Recorder.discard(site)
         self.was_begun = False
         self.intent: Any = None

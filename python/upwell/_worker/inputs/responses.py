@@ -21,7 +21,7 @@ from upwell._native import Recorder
 from upwell._process import process
 from upwell._recording import site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import commands, entropy, outside, sites
+from upwell._worker.inputs import commands, entropy, outside, repeats, sites
 from upwell._worker.inputs.outside import Request, Summary
 
 SAFE_METHODS = "GET", "HEAD", "OPTIONS"
@@ -68,6 +68,14 @@ class _Exchange:
         self.checksum = 0
         self.is_for_helper = False
         """The server may be a child of this process. That is started again, and must be sent the same."""
+        self.doubt: str | None = None
+        """What to call it, if it is a change that an earlier attempt began."""
+
+    def allow(self) -> None:
+        """It is about to be sent."""
+        doubt, self.doubt = self.doubt, None
+        if doubt:
+            repeats.allow(doubt)
 
 
 class _IdleConnections:
@@ -120,17 +128,28 @@ def _adapt(client: Any) -> None:
         exchange.has_begun = True
         exchange.site = site_of(exchange.site, exchange.method in SAFE_METHODS and zlib.crc32(head))
         exchange.is_for_helper = may_be_helper(self.host)
+        is_watched = exchange.method not in SAFE_METHODS and not exchange.is_for_helper
+        was_begun = is_watched and repeats.was_begun(exchange.site)
+        exchange.doubt = f"a {exchange.method} request to {self.host}" if was_begun else None
         if (request := Request(exchange.site)).is_logged:
             request.outcome()
             if self.sock is not None:
                 self.sock.close()
             exchange.held, self.sock = [head], _NoSocket()
         else:
+            if is_watched and not was_begun:
+                repeats.note_begun(exchange.site)
             outside.save_news()
-            request.carry_out(lambda: send(self, head))
+
+            def send_head() -> None:
+                exchange.allow()
+                send(self, head)
+
+            request.carry_out(send_head)
 
     def send_again(self: Any, exchange: _Exchange) -> Any:
         """By a connection of its own, since this one may have gone on to other requests."""
+        exchange.allow()
         twin, deadline = copy.copy(self), time.monotonic() + _HELPER_START_S
         twin.sock = twin._upwell_exchange = twin._HTTPConnection__response = None
         while twin.sock is None:

@@ -20,8 +20,9 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded
-from upwell._worker.inputs import disks, native_reads, outside, owned, sites, temporary_tables
+from upwell._worker.inputs import disks, native_reads, outside, owned, repeats, sites, temporary_tables
 from upwell._worker.inputs.outside import Request
+from upwell.exceptions import OutcomeUnknownError
 
 ROWS_AT_A_TIME = 10_000
 _END = object()
@@ -112,26 +113,34 @@ class Session:
             outcome, cursor = self._execute(connection, statement)
         else:
             may_write = verb not in _READS or statement.method == "executescript" or _is_lasting(statement)
-            if may_write and not connection.in_transaction and not _opens_transaction(connection, verb):
+            commits_itself = may_write and not connection.in_transaction and not _opens_transaction(connection, verb)
+            if commits_itself:
                 outside.save_news()
             self._has_written |= may_write
             with native_reads.unseen():
-                outcome, cursor = self._run_once(connection, frame, statement)
+                outcome, cursor = self._run_once(connection, frame, statement, commits_itself)
         self._has_written &= outcome.in_transaction
         if outcome.error:
             raise outcome.error
         return outcome, cursor
 
-    def _run_once(self, connection: Any, frame: FrameType, statement: Statement) -> tuple[Outcome, Any]:
+    def _run_once(
+        self, connection: Any, frame: FrameType, statement: Statement, commits_itself: bool
+    ) -> tuple[Outcome, Any]:
         found, checksum = self._find(frame, statement.method, statement.text, parameters=statement.parameters)
         if isinstance(found, Outcome):
             self._skip(connection, statement, found)
             return found, None
         is_commit = statement.verb in _COMMITS and self._has_written
+        is_lone_change = commits_itself and (statement.verb in _OPENERS or statement.method == "executescript")
+        # A row that had been added would show in the next one's number. Nothing shows an update.
+        is_hidden = is_lone_change or (is_commit and any(it.verb == "update" for it, _ in self.held))
         if self.go_live(connection, may_be_committed=is_commit and found.intent == checksum):
             outcome, cursor = Outcome(disk=self.disk), None
+        elif is_hidden and found.intent == checksum and (refusal := self._refusal_to_repeat(connection)):
+            outcome, cursor = Outcome(error=refusal), None
         else:
-            if is_commit:
+            if is_commit or is_lone_change:
                 found.begin(checksum)
             with unrecorded():
                 outcome, cursor = self._execute_and_copy(connection, statement)
@@ -140,6 +149,14 @@ class Session:
         if self._has_written and not outcome.in_transaction and not found.was_begun:
             outside.save()
         return outcome, cursor
+
+    def _refusal_to_repeat(self, connection: Any) -> OutcomeUnknownError | None:
+        try:
+            repeats.allow(f"a commit to {self.path}")
+        except OutcomeUnknownError as refusal:
+            _sqlite3.Connection.rollback(connection)
+            return refusal
+        return None
 
     def _execute_and_copy(self, connection: Any, statement: Statement) -> tuple[Outcome, Any]:
         may_be_private = len(self._private) > 1 or _TEMPORARY.search(statement.text)

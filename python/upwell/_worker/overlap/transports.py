@@ -22,7 +22,7 @@ import weakref
 from asyncio import constants, transports, trsock
 from typing import TYPE_CHECKING, Any
 
-from upwell._worker.inputs import outside
+from upwell._worker.inputs import outside, repeats
 from upwell._worker.overlap.wires import Dial, Wire
 
 if TYPE_CHECKING:
@@ -166,6 +166,9 @@ class Transport(_FlowControl):  # type: ignore[misc]
     _loop: Loop
     _protocol_paused: bool
 
+    _has_past_writes = False
+    """A replay has written in its open conversation."""
+
     def __init__(self, loop: Loop, factory: Any, dial: Dial, tls: Any) -> None:
         super().__init__(loop=loop)
         self.number = loop.strand.made = loop.strand.made + 1
@@ -222,7 +225,7 @@ class Transport(_FlowControl):  # type: ignore[misc]
 
     def _end_conversation(self) -> None:
         self._held.clear()
-        self._is_unanswered = self._has_written = False
+        self._is_unanswered = self._has_written = self._has_past_writes = False
         self._loop.mailbox.connections.has_unsaved_end |= self._is_unsaved
         self._is_unsaved = False
 
@@ -255,6 +258,9 @@ class Transport(_FlowControl):  # type: ignore[misc]
             return connections.post(self, None, "lost", ConnectionResetError("this actor has been recovered"))
         self.wire, self._is_unsaved = Wire(self._dial, functools.partial(connections.post, self)), self._is_change
         held, self._held = self._held, []
+        if self._is_change and self._has_past_writes and any(command[0] == "write" for command in held):
+            repeats.tell("a conversation on a connection")
+        self._has_past_writes = False
         for command in ("connect",), *held:
             self.wire.send(*command)
         if self._opening and not self._opening.done():
@@ -363,6 +369,7 @@ class Transport(_FlowControl):  # type: ignore[misc]
         self._unsent_bytes += len(data)
         if self._unread and (last := self._unread[-1])[0] == "lost":
             return self._abort(last[1]) if last[1] or self._unsent_bytes > self._high_water else None
+        self._has_past_writes |= self._is_replaying()
         if not self._is_replaying():
             self._is_unsaved = self._is_change
             if self._is_change and not self._has_written:

@@ -10,6 +10,7 @@ mod checkpoints;
 pub(crate) mod cuts;
 mod divergence;
 mod executor;
+mod forgetting;
 mod interruptions;
 mod lateness;
 mod lines;

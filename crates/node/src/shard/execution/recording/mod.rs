@@ -14,6 +14,7 @@ use upwell_protocol::{Blob, CallerId, Map, NodeId, ObjectId, Set, Spec, TaskId, 
 use upwell_store::tables::{Crash, During, Job, Record, Step, StepId, Tables};
 
 pub use self::player::{Cue, Player};
+use super::forgetting::{Remembered, tell_if_forgotten};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::Ledger;
@@ -56,7 +57,11 @@ pub(super) fn record_crash(cx: &mut Context, ledger: &mut Ledger, job: TaskId, c
     let step = during.filter(|index| is_open(ledger, *index)).map(|index| StepId { job, index });
     let recording = step.and_then(|step| Recording::of(cx, ledger.tables(), step, None, "crash".into()));
     let driver = ledger.tables().job(job).map(|job| job.spec().driver);
+    let before = step.and_then(|id| Some((id, Remembered::of(ledger.tables().step(id)?))));
     ledger.commit(cx, Record::Crash { job, crash });
+    if let Some((id, before)) = before {
+        tell_if_forgotten(cx, ledger, id, before);
+    }
     if let Some((recording, driver)) = recording.zip(driver).filter(|_| during.is_some_and(|it| !is_open(ledger, it))) {
         keep(cx, recording, driver);
     }

@@ -1,0 +1,34 @@
+//! Tells a program that a step which keeps ending its own process is to be run afresh. See `tables/crashes.rs`.
+
+use upwell_protocol::session::Warning;
+use upwell_store::tables::{Progress, Record, Step, StepId};
+
+use crate::context::Context;
+use crate::shard::log::Ledger;
+
+/// How much a step's next attempt would be given of what its earlier ones read and did.
+#[derive(Clone, Copy)]
+pub(super) struct Remembered {
+    input_bytes: usize,
+    has_redrawn: bool,
+}
+
+impl Remembered {
+    pub fn of(step: &Step) -> Self {
+        Remembered { input_bytes: step.inputs.len(), has_redrawn: step.has_redrawn() }
+    }
+}
+
+pub(super) fn tell_if_forgotten(cx: &mut Context, ledger: &mut Ledger, id: StepId, before: Remembered) {
+    let Some(step) = ledger.tables().step(id).filter(|step| step.progress == Progress::Open) else { return };
+    let now = Remembered::of(step);
+    if now.input_bytes < before.input_bytes || now.has_redrawn != before.has_redrawn {
+        let (function, driver) = (&step.spec.label, step.spec.driver);
+        let text = format!(
+            "{function} has ended its own process each time that it was run just as before. So it uses a retry, and \
+            reads its inputs afresh. What it had changed in files or elsewhere may be done a second time."
+        );
+        let warning = Warning { key: format!("afresh:{function}"), text };
+        ledger.commit(cx, Record::Warn(driver, warning));
+    }
+}

@@ -1,0 +1,68 @@
+"""A command, a request or a conversation that was under way at a death may or may not have taken effect.
+
+A death just before the other side acts, and one just after, leave the same log. So it is made again and the driver is
+told, unless its step has asked for no retries. See journal/unknown-outcomes.md.
+"""
+
+from __future__ import annotations
+
+import os
+from typing import Any
+
+from upwell._interface import decode
+from upwell._process import attached, process, thread
+from upwell._recording import recall, record, site_of
+from upwell.exceptions import OutcomeUnknownError
+
+
+def was_begun(site: int) -> bool:
+    """Takes the mark that `note_begun` left in an earlier attempt, so ask once for each use of the site."""
+    return recall(site_of("begun", site)) is not None
+
+
+def note_begun(site: int) -> None:
+    """A save must follow, ahead of the deed."""
+    record(site_of("begun", site), None)
+
+
+def allow(what: str) -> None:
+    """Call it ahead of making `what` again. It should hold no secret, so no arguments and no query."""
+    if _has_no_retries():
+        raise OutcomeUnknownError(
+            f"{what} was under way when a worker or its machine died, and it is unknown whether that took effect. "
+            "It is not made again, since no retries were asked for."
+        )
+    tell(what)
+
+
+def tell(what: str) -> None:
+    text = f"was recovered after a failure, and {what} had been under way. "
+    text += "It is made again, so it may take effect twice."
+    if not process.is_script:
+        option = "max_task_retries" if process.actor else "max_retries"
+        text += f" With {option}=0 it raises OutcomeUnknownError instead."
+    warn(what, text)
+
+
+def warn(topic: str, trouble: str) -> None:
+    """The trouble follows the name of the task or the actor."""
+    if "UPWELL_REPLAY" in os.environ:
+        return
+    if process.actor:
+        subject, driver = process.actor.cls.__name__, thread.run.driver if thread.run else process.actor.driver
+    elif process.task:
+        subject, driver, _ = process.task
+    else:
+        return
+    subject = "The script" if process.is_script else subject
+    attached().session.warn_once(driver, f"repeated:{subject}:{topic}", f"{subject} {trouble}")
+
+
+def _has_no_retries() -> bool:
+    """A call that has been answered must be replayed as it went."""
+    if not process.actor:
+        return process.task is not None and process.task[2] == 0
+    if not (run := thread.run) or run.kind != "call" or run.finished:
+        return False
+    actors: Any = decode(process.actor.settings.interface).options.get("max_task_retries")
+    return bool((actors if run.max_retries is None else run.max_retries) == 0)
