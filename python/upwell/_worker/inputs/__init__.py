@@ -33,6 +33,7 @@ from upwell._worker.inputs import (
     thread_names,
     unlogged,
     wakeups,
+    wandb_runs,
 )
 
 
@@ -47,6 +48,7 @@ def install() -> None:
     hashes.install()
     handlers.install()
     parallel.install()
+    wandb_runs.install()
 
 
 def save() -> Any:
