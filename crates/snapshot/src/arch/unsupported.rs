@@ -39,6 +39,7 @@ never_called! {
     fn set_thread_pointer(usize) -> Call;
     fn interruption(&libc::ucontext_t) -> Interruption;
     fn restart_call(&mut libc::ucontext_t, c_long) -> ();
+    fn finish_call(&mut libc::ucontext_t) -> ();
     fn cut_call_short(&mut libc::ucontext_t) -> ();
     fn call_arguments(&libc::ucontext_t) -> [usize; 6];
     fn end_of_call_at(usize) -> Option<usize>;

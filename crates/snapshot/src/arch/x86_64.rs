@@ -162,7 +162,12 @@ pub fn restart_call(frame: &mut libc::ucontext_t, number: c_long) {
     frame.uc_mcontext.gregs[libc::REG_RAX as usize] = number;
 }
 
-/// Undoes that, if the thread is about to make a system call.
+/// Has a system call that a signal cut short return 0.
+pub fn finish_call(frame: &mut libc::ucontext_t) {
+    frame.uc_mcontext.gregs[libc::REG_RAX as usize] = 0;
+}
+
+/// Undoes `restart_call`, if the thread is about to make a system call.
 pub fn cut_call_short(frame: &mut libc::ucontext_t) {
     if let Some(after) = end_of_call_at(interruption(frame).instruction) {
         frame.uc_mcontext.gregs[libc::REG_RIP as usize] = after as i64;

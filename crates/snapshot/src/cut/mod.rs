@@ -289,6 +289,9 @@ impl State {
         survey.carried.iter().for_each(|(slot, bytes, file)| pass.file(*slot, *bytes, file.as_ref()));
         self.figures.compared_pages = pass.compared_pages;
         let summary = Summary { attachment, edits: survey.items.edits_since(&self.items), dropped: pass.finish() };
+        if self.changes.is_too_large() {
+            return Err(Declined::Failed("too much has changed for a delta".into()));
+        }
         self.summary = postcard::to_stdvec(&summary).map_err(std::io::Error::other)?;
         drop(summary);
         (self.items, self.has_new_needs, self.is_broken) = (survey.items, survey.has_new_needs, false);

@@ -91,7 +91,7 @@ impl Inventory {
             {
                 Kind::Left
             } else {
-                entry.classify(&entries[..place], options).map_err(|why| entry.decline(why))?
+                entry.classify(&entries, place, options).map_err(|why| entry.decline(why))?
             };
         }
         let mut inventory = Inventory(entries);
@@ -231,7 +231,7 @@ impl Inventory {
 }
 
 impl Entry {
-    fn classify(&self, earlier: &[Entry], options: &Options) -> Result<Kind, &'static str> {
+    fn classify(&self, all: &[Entry], place: usize, options: &Options) -> Result<Kind, &'static str> {
         let is_stateless = STATELESS_DEVICES.iter().any(|device| self.path == Path::new(device));
         if is_stateless && self.flags.contains(OFlags::PATH) {
             return Ok(Kind::Left); // By an earlier restore.
@@ -241,7 +241,7 @@ impl Entry {
                 && is_same_file(&self.status, &other.status)
                 && are_duplicates(self.number, other.number)
         };
-        if let Some(original) = earlier.iter().find(is_original) {
+        if let Some(original) = all[..place].iter().find(is_original) {
             return Ok(Kind::Duplicate(original.number));
         }
         let is_the_kernels = || fstatfs(borrow(self.number)).is_ok_and(|it| KERNEL_FILESYSTEMS.contains(&it.f_type));
@@ -259,16 +259,25 @@ impl Entry {
             FileType::Directory => Ok(Kind::Path),
             FileType::Fifo if self.path.is_relative() => Ok(Kind::Channel { peer: self.status.st_ino }),
             FileType::Socket if field(&self.info(), "scm_fds:").is_none_or(|queued| queued == "0") => {
-                channels::socket_peer(self.number, self.status.st_ino)
-                    .map(|peer| Kind::Channel { peer })
-                    .or_else(|| options.carries_sockets.then(|| Socket::read(self.number).map(Kind::Socket))?)
-                    .ok_or(LEADS_OUT)
+                match channels::socket_peer(self.number, self.status.st_ino) {
+                    Some((peer, true)) => Ok(Kind::Channel { peer }),
+                    _ if !options.carries_sockets => Err(LEADS_OUT),
+                    _ if self.is_joined_to_any(all) => Err("is one of a pair that cannot be joined again as it was"),
+                    _ => Socket::read(self.number).map(Kind::Socket).ok_or(LEADS_OUT),
+                }
             }
             FileType::Socket | FileType::Fifo => Err(LEADS_OUT),
             _ if self.path == Path::new("anon_inode:[eventfd]") => Ok(Kind::EventCounter),
             _ if self.path == Path::new("anon_inode:[eventpoll]") => Ok(Kind::Epoll),
             _ => Err("has state in the kernel"),
         }
+    }
+
+    /// Whether this and another of the process's are a pair of sockets. If the kernel does not say, any such pair may be.
+    fn is_joined_to_any(&self, all: &[Entry]) -> bool {
+        let is_here = |peer| all.iter().any(|it| (it.status.st_dev, it.status.st_ino) == (self.status.st_dev, peer));
+        channels::is_of_a_pair(self.number)
+            && channels::socket_peer(self.number, self.status.st_ino).is_none_or(|(peer, _)| is_here(peer))
     }
 
     fn is_at_its_path(&self) -> bool {

@@ -8,6 +8,7 @@ use crate::sys::PAGE_BYTES;
 pub type Page = [u8; PAGE_BYTES];
 pub const ZEROS: Page = [0; PAGE_BYTES];
 
+const MAX_BYTES: usize = 250 << 20;
 const LINE_BYTES: usize = 64;
 /// A longer difference saves little, and compresses worse than the page.
 const MAX_DIFFERENCE_BYTES: usize = PAGE_BYTES * 3 / 4;
@@ -27,8 +28,16 @@ impl Changes {
         (self.pages, self.last_address) = (0, 0);
     }
 
+    /// A larger delta would take as long as an image, and three times its size in memory. Nothing more is added then.
+    pub fn is_too_large(&self) -> bool {
+        self.bytes.len() > MAX_BYTES
+    }
+
     /// In the order of their addresses.
     pub fn add(&mut self, address: usize, old: Option<&Page>, new: &Page) {
+        if self.is_too_large() {
+            return;
+        }
         let mut room = [0; PAGE_BYTES];
         let change = old.and_then(|old| difference(old, new, &mut room)).unwrap_or(new);
         let distance = (address - self.last_address) / PAGE_BYTES;

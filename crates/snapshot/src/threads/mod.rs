@@ -340,7 +340,8 @@ impl<'a> Stopped<'a> {
         let frame = unsafe { &*parked.frame };
         let former = || self.former.iter().find(|(id, _)| *id == parked.registration.id)?.1;
         let is_there = |wait: &Wait| wait.was_interrupted(frame);
-        seen.filter(is_there).or_else(|| former().filter(is_there)).or_else(|| Wait::shown_by(frame))
+        let former = former().filter(is_there);
+        seen.filter(is_there).map(|seen| seen.after(former)).or(former).or_else(|| Wait::shown_by(frame))
     }
 
     /// The thread whose place the restoring one takes. That is the main thread, since a process whose first thread
@@ -400,9 +401,8 @@ impl Drop for Stopped<'_> {
         // SAFETY: each is valid until it is released, which is the last thing done to it.
         while let Some(parked) = unsafe { next.as_ref() } {
             next = parked.next.load(SeqCst);
-            let wait = self.wait_of(parked);
-            self.asked.iter_mut().filter(|(id, _)| *id == parked.registration.id).for_each(|asked| asked.1 = wait);
-            if let Some(wait) = wait {
+            let mut wait = self.wait_of(parked);
+            if let Some(wait) = &mut wait {
                 // SAFETY: the thread is still stopped, and was in this wait.
                 unsafe { wait.continue_in(&mut *parked.frame, self.clock_jump_ns) };
                 parked.was_waiting.store(true, SeqCst);
@@ -410,6 +410,7 @@ impl Drop for Stopped<'_> {
                     parked.missed_signals.store(pending, SeqCst);
                 }
             }
+            self.asked.iter_mut().filter(|(id, _)| *id == parked.registration.id).for_each(|asked| asked.1 = wait);
             parked.set_state(RELEASED);
         }
         *FORMER_WAITS.lock().unwrap_or_else(PoisonError::into_inner) = mem::take(&mut self.asked);

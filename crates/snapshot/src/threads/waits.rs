@@ -15,6 +15,8 @@ pub struct Wait {
     arguments: [usize; 6],
     stack: usize,
     instruction: usize,
+    /// For a sleep that has been begun again: how much of it had passed at least, and when that was.
+    slept: Option<(i64, i64)>,
 }
 
 impl Wait {
@@ -27,13 +29,13 @@ impl Wait {
             *word = usize::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()?;
         }
         let [arguments @ .., stack, instruction] = words;
-        Some(Wait { number, arguments, stack, instruction })
+        Some(Wait { number, arguments, stack, instruction, slept: None })
     }
 
     /// For a thread that began to wait just as it was signalled, or had yet to go back to its wait after the last stop.
     pub fn shown_by(frame: &libc::ucontext_t) -> Option<Self> {
         let (found, arguments) = (arch::interruption(frame), arch::call_arguments(frame));
-        let wait = |number, instruction| Wait { number, arguments, stack: found.stack, instruction };
+        let wait = |number, instruction| Wait { number, arguments, stack: found.stack, instruction, slept: None };
         if let Some(after) = arch::end_of_call_at(found.instruction) {
             let wait = wait(found.result as c_long, after);
             let is_futex_wait = wait.number == libc::SYS_futex
@@ -68,16 +70,57 @@ impl Wait {
     ///
     /// # Safety
     /// The thread must be stopped with this frame, and have been interrupted in this wait.
-    pub unsafe fn continue_in(&self, frame: &mut libc::ucontext_t, clock_jump_ns: Option<i64>) {
+    pub unsafe fn continue_in(&mut self, frame: &mut libc::ucontext_t, clock_jump_ns: Option<i64>) {
         // SAFETY: the caller's promise.
         clock_jump_ns.inspect(|jump_ns| unsafe { self.move_deadline(|_| *jump_ns) });
+        if !self.was_cut_short(frame) {
+            return;
+        }
+        // SAFETY: as above.
+        if unsafe { self.has_slept_enough(clock_jump_ns.is_some()) } {
+            return arch::finish_call(frame);
+        }
         // The time that is left of a poll is unknown, so after a restore it starts afresh.
-        let can_go_on = self.monotonic_deadline().is_some()
+        let can_go_on = self.deadline().is_some()
+            || self.number == libc::SYS_pause
+            || self.sleep().is_some_and(|(length, rest)| rest == length || rest == 0)
             || arch::SELECTS.contains(&self.number)
             || self.poll_timeout_ms().is_some_and(|timeout_ms| timeout_ms < 0 || clock_jump_ns.is_some());
-        if can_go_on && self.was_cut_short(frame) {
+        if can_go_on {
             arch::restart_call(frame, self.number);
         }
+    }
+
+    /// Takes over what is known of the same sleep from the last stop.
+    pub fn after(self, former: Option<Wait>) -> Self {
+        Wait { slept: former.and_then(|former| former.slept), ..self }
+    }
+
+    /// The addresses of a sleep's length, and of the place for what is left of it.
+    fn sleep(&self) -> Option<(usize, usize)> {
+        match (self.number, self.arguments) {
+            (libc::SYS_nanosleep, [length, rest, ..]) => Some((length, rest)),
+            (libc::SYS_clock_nanosleep, [_, flags, length, rest, ..]) if flags as i32 == 0 => Some((length, rest)),
+            _ => None,
+        }
+    }
+
+    /// Nothing says what is left of a sleep that has no place for it, such as `usleep`'s. It is begun again, and ended
+    /// at the first stop by which it has surely lasted long enough. So it may be three times as long, but never short.
+    ///
+    /// # Safety
+    /// The thread must be stopped in this wait.
+    unsafe fn has_slept_enough(&mut self, is_restored: bool) -> bool {
+        let Some((length, 0)) = self.sleep() else { return false };
+        // SAFETY: the thread gave this address to the kernel as a `timespec`.
+        let length = unsafe { ptr::with_exposed_provenance::<libc::timespec>(length).read_unaligned() };
+        let (length_ns, now_ns) =
+            (length.tv_sec.saturating_mul(NS_PER_S).saturating_add(length.tv_nsec), sys::monotonic_ns());
+        // If it has had the time to end, this is another.
+        let earlier = self.slept.filter(|(_, at_ns)| !is_restored && now_ns - at_ns < length_ns);
+        let slept_ns = earlier.map_or(0, |(slept_ns, at_ns)| slept_ns + (now_ns - at_ns));
+        self.slept = (slept_ns < length_ns).then_some((slept_ns, now_ns));
+        self.slept.is_none()
     }
 
     /// If it has one, by as much as `by_ns` gives for it.
@@ -93,17 +136,22 @@ impl Wait {
         deadline.tv_nsec = ns.rem_euclid(NS_PER_S);
     }
 
-    fn monotonic_deadline(&self) -> Option<usize> {
+    /// Its address, and whether it is on the monotonic clock.
+    fn deadline(&self) -> Option<(usize, bool)> {
         let [first, second, third, fourth, ..] = self.arguments;
         match self.number {
-            libc::SYS_clock_nanosleep => {
-                (first as i32 == libc::CLOCK_MONOTONIC && second as i32 == libc::TIMER_ABSTIME).then_some(third)
+            libc::SYS_clock_nanosleep if second as i32 == libc::TIMER_ABSTIME => {
+                Some((third, first as i32 == libc::CLOCK_MONOTONIC))
             }
-            libc::SYS_futex => {
-                (second as i32 & !libc::FUTEX_PRIVATE_FLAG == libc::FUTEX_WAIT_BITSET && fourth != 0).then_some(fourth)
+            libc::SYS_futex if second as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT_BITSET && fourth != 0 => {
+                Some((fourth, second as i32 & libc::FUTEX_CLOCK_REALTIME == 0))
             }
             _ => None,
         }
+    }
+
+    fn monotonic_deadline(&self) -> Option<usize> {
+        self.deadline().filter(|(_, is_monotonic)| *is_monotonic).map(|(deadline, _)| deadline)
     }
 
     fn poll_timeout_ms(&self) -> Option<i32> {
@@ -117,7 +165,7 @@ pub fn interrupt_for(signals: u64, frame: &mut libc::ucontext_t) {
     // SAFETY: the set begins with the kernel's word.
     let unblocked = signals & !unsafe { ptr::from_ref(&frame.uc_sigmask).cast::<u64>().read() };
     let number = arch::interruption(frame).result as c_long;
-    let is_never_restarted = number == libc::SYS_clock_nanosleep
+    let is_never_restarted = [libc::SYS_clock_nanosleep, libc::SYS_nanosleep, libc::SYS_pause].contains(&number)
         || arch::SELECTS.contains(&number)
         || arch::POLLS.iter().any(|(poll, _)| *poll == number);
     let interrupts = |signal: i32| {

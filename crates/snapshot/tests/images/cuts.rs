@@ -221,6 +221,36 @@ fn a_cut_needs_no_lock_of_the_allocator_and_a_wait_does_not_notice_it() {
     });
 }
 
+#[test]
+fn cuts_neither_shorten_a_sleep_nor_keep_it_from_ending() {
+    alone(|folder| {
+        let mut chain = Chain::begin(folder, Tracking::Faults, options());
+        // SAFETY: they only sleep.
+        let sleeps: [fn() -> i32; 2] = [|| unsafe { libc::usleep(1_000_000) }, || unsafe { libc::sleep(1) as i32 }];
+        let began = Instant::now();
+        let sleepers = sleeps.map(|sleep| thread::spawn(move || (sleep(), began.elapsed().as_secs())));
+        while !sleepers.iter().all(|sleeper| sleeper.is_finished()) {
+            assert!(began.elapsed().as_secs() < 20);
+            thread::sleep(Duration::from_millis(100));
+            chain.cut(|| ());
+        }
+        assert!(
+            sleepers.map(|sleeper| sleeper.join().unwrap()).iter().all(|(left, seconds)| *left == 0 && *seconds > 0)
+        );
+    });
+}
+
+#[test]
+fn a_change_that_is_too_large_for_a_delta_ends_the_chain() {
+    alone(|folder| {
+        let mut chain = Chain::begin(folder, Tracking::Faults, options());
+        let _large = black_box(vec![1_u8; 300 << 20]);
+        // SAFETY: nothing is left out.
+        let declined = unsafe { chain.cutter.cut(&options(), &[]) }.unwrap_err();
+        assert!(declined.to_string().contains("too much has changed") && !chain.cutter.has_base());
+    });
+}
+
 /// Threads race to fold the clock into one state. Its value is shown only after a cut that has it, and a restored
 /// process must have every value that was shown in its history.
 fn race(folder: &Path, way: Tracking) -> ! {

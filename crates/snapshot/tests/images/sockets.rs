@@ -2,8 +2,9 @@ use std::fs::{self, Permissions};
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
 use std::path::Path;
+use std::process::{Command, Stdio};
 
 use upwell_snapshot::{Options, Tracking};
 
@@ -83,5 +84,27 @@ fn a_full_pair_of_sockets_comes_back_with_all_that_it_held() {
         let bytes = other.write(&sent).unwrap();
         chain.cut(|| assert!(drain(&one) == (sent[..bytes].into(), Some(ErrorKind::WouldBlock))));
         chain.assert_resumes();
+    });
+}
+
+#[test]
+fn what_would_come_back_cut_off_or_ended_is_declined() {
+    alone(|folder| {
+        let mut chain = chain(folder);
+        let mut declines = |why: &str| {
+            // SAFETY: nothing is left out.
+            let said = unsafe { chain.cutter.cut(&chain.options, &[]) }.unwrap_err().to_string();
+            assert!(said.contains(why), "{said}");
+        };
+        let pair = UnixDatagram::pair().unwrap();
+        declines("cannot be joined again");
+        drop(pair);
+
+        // The child's own child outlives it, and writes to the pipe until that is closed.
+        let mut child = Command::new("sh").args(["-c", "yes &"]).stdout(Stdio::piped()).spawn().unwrap();
+        declines("a child process");
+        let _output = child.stdout.take();
+        child.wait().unwrap();
+        declines("leads out of the process");
     });
 }
