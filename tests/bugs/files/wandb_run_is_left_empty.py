@@ -56,12 +56,9 @@ def train(runs):
 
 
 def lacks_steps(runs):
-    # Each step is in the history once. A summary may repeat the last.
     marks = [int(it) for path in Path(runs).rglob("*.wandb") for it in re.findall(rb"mark-(\d{3})", path.read_bytes())]
-    return (
-        differs(runs.name, [mark for mark in marks if mark < STEPS - 1], list(range(STEPS - 1)))
-        or STEPS - 1 not in marks
-    )
+    # Each is in the history, and then in the summary.
+    return differs(runs.name, marks, sorted([*range(STEPS)] * 2))
 
 
 def main():

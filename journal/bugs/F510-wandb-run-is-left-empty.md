@@ -1,0 +1,14 @@
+# F510: an offline Weights & Biases run kept no step after a death
+
+**How it showed.** An actor logged 40 steps, and its node died after 20. `finish()` succeeded, and the run's file had none of them.
+
+**Found by** running a lab's programs through the death of a node.
+
+**Cause.** wandb's service, a child process, writes the file. The replay was given the run's old name, and the old answer that its folder did not exist. The new service found a file there, and wrote nothing.
+
+**Fix.** An adapter (`_worker/inputs/wandb_runs.py`) puts the lost life's file aside as wandb chooses the folder, and the replay logs all of it again. It is renamed rather than removed, in case the replay never gets that far.
+A new folder for each life would have had `wandb sync` send the early steps twice.
+
+**Test.** `tests/bugs/files/wandb_run_is_left_empty.py`, with wandb 0.32.
+
+**Cost.** Such a job has [no image](../cuts.md#children-not-built), so all its calls are kept and replayed. Online runs were not tried. A version of wandb without `set_sync_dir_suffix` is not adapted.
