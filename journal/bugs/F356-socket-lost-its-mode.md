@@ -12,4 +12,5 @@
 
 **Cost.** None with no failure. If something else has removed the old socket, the new one has the default mode.
 
-**Still open.** A socket that was bound twice loses its mode, since the replay's first bind removes the second's file: `extras/socket_bound_twice_loses_its_mode.py`. A tester of the fix found that. No fix has been tried.
+**A socket that was bound twice** lost its mode all the same, since the replay's first bind removed the second's file. What is removed is now remembered until its own bind comes. The test is
+`extras/socket_bound_twice_loses_its_mode.py`. If the replay itself dies between those two binds, the mode is still lost. A process that is restored from [a cut](../cuts.md#sockets) needs none of this.

@@ -1,6 +1,5 @@
-# Bug F356: open.
-# Symptom: "got 0o755, expected"
-"""An actor has bound a Unix socket anew, and set its mode each time. Its replay leaves one with the default mode."""
+# Bug F356: fixed.
+"""An actor has bound a Unix socket anew, and set its mode each time. Its replay left one with the default mode."""
 
 import socket
 

@@ -25,6 +25,8 @@ _RECEIVED = site_of("received")
 
 _received: Any = None
 """A hash of all that an actor's running call has received on sockets."""
+_displaced: dict[int, os.stat_result] = {}
+"""The sockets that a replay has removed, by their times. One may be of a later bind than that which removed it."""
 
 
 def install() -> None:
@@ -47,7 +49,6 @@ def binding(frame: FrameType, path: str) -> Iterator[None]:
     That one may still listen, if its worker is frozen or leaving. So all attempts give theirs the same time.
     """
     request = outside.Request(sites.at(frame, "bind", outside.path_of(path)))
-    status = None
     if not request.is_logged:
         stamp_ns = request.carry_out(lambda: None if disks.exists(path) else time.time_ns())
         outside.save()
@@ -59,11 +60,13 @@ def binding(frame: FrameType, path: str) -> Iterator[None]:
                 status.st_mtime_ns == stamp_ns or probe.connect_ex(path) == errno.ECONNREFUSED
             ):
                 os.unlink(path)
+                _displaced[status.st_mtime_ns] = status
     yield
     if stamp_ns:
         with unrecorded(), contextlib.suppress(OSError):
             os.utime(path, ns=(stamp_ns, stamp_ns))
-            if status and status.st_mtime_ns == stamp_ns:  # The replay leaves out the changes to these too.
+            if stamp_ns in _displaced:
+                status = _displaced.pop(stamp_ns)  # The replay leaves out the changes to these too.
                 os.chmod(path, stat.S_IMODE(status.st_mode))
                 os.chown(path, status.st_uid, status.st_gid)
 
