@@ -88,8 +88,8 @@ file that is locked, deleted or open for both reading and writing, a device with
 
 These are not detected:
 
-- The process and its threads have new IDs, as after a fork. A stored `psutil.Process()` names the old one. A recursive mutex or a write lock of the C
-  library that was held at the pause still names its old owner, so its thread may hang later.
+- The process and its threads have new IDs, as after a fork. A stored `psutil.Process()` names the old one. Locks that name their owners
+  [are now renamed](cuts.md#traps).
 - A deadline on the monotonic clock that native code has stored, and was not waiting for, is off by the difference between the machines.
 - A pipe or socket pair with both ends in the process, or an event counter, is taken to be its own, even if it was also passed to another.
 - Objects made after a restore may get other addresses than in the first run, and so another order in a set. Replays must still be compared.

@@ -1,0 +1,85 @@
+# Cuts: a delta of a whole process in about a millisecond and a half
+
+**Problem.** What cannot be replayed must be saved ahead of the next output. An [image](process-images.md) takes 60 ms and a megabyte even when it leans on an
+earlier one, since it forks and hashes every page. And it wants threads at rest. This entry is about `crates/snapshot/src/cut`, which writes only what has changed.
+
+## How it works
+
+A *cut* stops the other threads wherever they are, with the signal that images use. It lists descriptors and mappings, finds the pages that may have changed,
+compares each with what the chain holds, and lets the threads go. A restore folds the base and its deltas, and the restored process goes on with the same chain.
+
+- **The chain is known by digests.** A base's index already has one for each page. So a chain can begin at any image, however long ago it was taken, and nothing
+  has to happen at the instant of the fork. After a restore the digests come from the folded chain, since memory has moved on by the time that code can look.
+- **A page that changes gets a copy,** against which the next change is a few bytes under masks. Its first change is the whole page, which is why a first delta is 0.7 MB.
+- **A cut allocates in an arena that no cut holds.** The global allocator is wrapped, and the thread that cuts is sent there. So the pause can use the same ordinary code
+  as an image's writer does, while a stopped thread holds the real allocator's lock. It runs on a stack of its own for the same reason.
+- **Three ways to find changes,** each exact: `userfaultfd` in its asynchronous mode with `PAGEMAP_SCAN`; that scan alone, comparing all pages; and `pagemap`, before Linux 6.7.
+  A page that is written again within 16 cuts is left unprotected for longer each time, since a fault costs as much as many comparisons.
+
+## What it costs
+
+`python -m benchmarks.cuts`, in a real worker, on a virtual machine of 32 cores with a load of 50 to 120. Medians of 600 cuts, or of 60 where all is compared. One run.
+
+| Actor | Pages compared / changed | Delta, kB | Pause, ms | Comparing all: pages | Pause, ms |
+|---|---|---|---|---|---|
+| Counter | 236 / 74 | 2.2 | 1.6 | 7,576 | 6.0 |
+| The main job's simulator | 248 / 74 | 2.4 | 1.5 | 7,899 | 4.9 |
+| CartPole | 463 / 93 | 2.6 | 1.3 | 8,526 | 4.8 |
+| MuJoCo cheetah | 444 / 130 | 9.8 | 2.1 | 11,678 | 8.9 |
+| MuJoCo humanoid | 546 / 171 | 28 | 3.0 | 11,731 | 9.7 |
+| asyncio queue | 498 / 152 | 4.0 | 2.3 | 7,605 | 5.6 |
+| Eight threads | 301 / 91 | 2.5 | 2.2 | 7,635 | 6.9 |
+| 1 GB array, 32 kB replies | 422 / 126 | 38 | 5.4 | 272,307 | 351 |
+| PyTorch inference | 397 / 124 | 9.6 | 13 | 100,527 | 88 |
+| Adam, 132,000 weights | 2,381 / 1,470 | 4,300 | 23 | | |
+
+The aim was 1 ms and 10 kB for a small actor. The size is met and the time is not. A prototype in C took 0.74 ms for the counter and 2.7 for inference, but it did not look at
+read-only mappings unless their list had changed, and so could miss a page that was made writable, written and protected again. The engine's own hooks do just that.
+
+**The roofline,** for the counter, as an estimate. It must read 240 pages and their copies, which is 2 MB, or 0.2 ms at 10 GB/s. It must look at about 15,000 page table entries and 360 mappings,
+which is 0.15 ms at 10 ns and 0.15 ms at one call each. Stopping one thread takes two wake-ups, 0.06 ms. So about 0.55 ms is the limit of this design here, and we are at three times that.
+
+| Change, for the counter | Survey, ms | Pages, ms | Pause, ms |
+|---|---|---|---|
+| As first written (`0d6023e2`) | 1.9 | 2.5 | 5.1 |
+| Keep the layout while `PROCMAP_QUERY` shows it unchanged. The text of `maps` alone took 0.7 ms, mostly for paths | 0.5 | | |
+| Stay on the thread's core, and do not ask whether anonymous pages are a file's | | 0.8 | 1.5 |
+
+The last two were measured only together. We had blamed the size of the mappings, but each was quick when it was scanned alone and again. The likely cost is a cache miss for each page that the kernel must classify,
+on the cold core where a child process ran. What is left for PyTorch is that same question about its libraries' pages. Protecting those too would spare it, but turns off the kernel's faulting ahead. Not tried.
+
+## That it is right
+
+`crates/snapshot/tests/images/cuts.rs` changes a range in each way that a tracker could miss: new mappings in place, `mremap`, `MADV_DONTNEED` of anonymous and of copied pages, writes by the kernel, and forks.
+It restores after each of 60 cuts, in all three ways, and compares. Threads that race, allocate and start others are killed at random and restored from their own chain, and must hold every value that they had shown.
+One run with `UPWELL_KILLS=170` made 510 kills, and all were right.
+
+## Traps
+
+- **Closing a file gives up the process's POSIX locks on it,** whichever descriptor took them. An image's writer is another process, but a cut is not. If any file may be locked, the cut runs in a child
+  that shares the memory and not the descriptors.
+- **A page of a private file mapping that is given back leaves a mark,** which the scan reports as swapped and unwritten. So such pages are always read, through `/proc`.
+- **A thread that has hardly run since the last cut** cannot be seen to be in its wait, and its `poll` failed with `EINTR`. Each thread's last wait is now remembered.
+- **A signal that came during the pause** was handled just before a wait was begun again, so the wait never noticed it. Such a wait now ends with `EINTR`, as it would have.
+- **`usleep` cannot go on,** since the return from a signal handler forgets what was left. It is begun again, and ended by the first cut after it has surely lasted long enough. To call `restart_syscall` inside the handler
+  would be exact, but `pthread_cancel` would then unwind through our frames. A `poll` with a timeout still sees `EINTR`.
+- **Locks name their owners by thread ID.** A thread that held a recursive mutex, as SQLite's does, could not release it once restored. A restore now looks for the exact form of a held lock, and renames an owner that was one of
+  the process's threads. Data with that form and such an ID would be changed too, which takes ten particular words in a row. To keep the old ID in the C library instead would have sent `pthread_kill` and affinities to strangers.
+- **A thread may have read the clock and not yet slept.** On a machine that was started later it would sleep for days. Threads that were running are now stopped again, up to four times in the first 85 ms, and their deadlines moved.
+- **Only `smaps` has a mapping's advice,** and it walks every page table. It is read when a small anonymous mapping is new, since that is how libraries notice forks. Other advice is taken to be as it was.
+
+## Sockets
+
+A listener is bound again, with its options and its file's mode, and a restore is refused while a living process has the address. A connection gives what had arrived, and is then reset, or ends if its peer had closed it.
+A pair that cannot be joined again as it was is declined. A socket's membership of multicast groups is lost, and nothing sees that. Ordinary images still decline sockets, since a replay may do better than a reset.
+
+## Children: not built
+
+A process with a child, or with a pipe whose other end another process has, is declined, and is replayed as before. What a tree would take:
+
+- Stopping a child that has run another program takes `ptrace`, and reading its signal handlers takes calls that are injected into it.
+- Its ID must not change. The parent has it in memory, `multiprocessing` checks its own, and PyTorch's loaders end when their parent's changes. Without privileges only a new user and PID namespace can choose IDs, with the worker inside
+  it too, and Docker refuses that by default.
+- An image of the tree would only shorten replays. For a child's writes to happen once, its calls must be caught, and wait for a cut of the whole tree.
+
+So [Weights & Biases](bugs/F510-wandb-run-is-left-empty.md) has an adapter instead.
