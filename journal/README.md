@@ -148,7 +148,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it. **Still open, in whole or in part.**
 - [F353](bugs/F353-bound-path-ends-in-nul.md): `bind` refused a Unix path that ended in NUL.
 - [F355](bugs/F355-actor-gives-up-root.md): an actor that had opened its log and given up root could not write to it after a recovery. **Still open, in whole or in part.**
-- [F356](bugs/F356-socket-lost-its-mode.md): a Unix socket that a replay bound again lost its mode. **Still open, in whole or in part.**
+- [F356](bugs/F356-socket-lost-its-mode.md) · [F510](bugs/F510-wandb-run-is-left-empty.md): a Unix socket that a replay bound again lost its mode. **Still open, in whole or in part.**
 - [F358](bugs/F358-many-files-made-children-repeat.md): the children of a task with many open files appended twice.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
