@@ -146,7 +146,10 @@ impl Socket {
             set_option(&socket, *level, *name, value);
         }
         if let (Role::Endpoint { own, peer, is_listening }, false) = (&self.role, is_trial) {
-            if let Some(own) = own {
+            if let (Some(own @ Address::Internet(_)), Some(_)) = (own, peer) {
+                // It is a client, and could not send from an address that has gone with its machine.
+                _ = net::bind(&socket, &own.resolve(folder)?);
+            } else if let Some(own) = own {
                 let named = |error| io::Error::other(format!("cannot bind {} again: {error}", describe(own)));
                 bind(&socket, kind, own, folder).map_err(named)?;
             }

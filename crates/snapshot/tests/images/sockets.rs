@@ -1,11 +1,13 @@
 use std::fs::{self, Permissions};
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use rustix::net::{AddressFamily, SocketType};
 use upwell_snapshot::{Options, Tracking};
 
 use crate::support::*;
@@ -73,6 +75,22 @@ fn a_connection_gives_what_had_arrived_and_is_reset_unless_it_had_ended() {
         chain.cut(|| check(ErrorKind::ConnectionReset));
         check(ErrorKind::WouldBlock);
         chain.assert_resumes();
+    });
+}
+
+#[test]
+fn a_socket_that_is_yet_to_connect_does_and_a_client_of_datagrams_takes_another_port_if_it_must() {
+    alone(|folder| {
+        let (server, inbox) = (TcpListener::bind("127.0.0.1:0").unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let leave_descriptors = vec![server.as_raw_fd(), inbox.as_raw_fd()];
+        let options = Options { carries_sockets: true, leave_descriptors, ..options() };
+        let (mut chain, address) = (Chain::begin(folder, Tracking::Faults, options), server.local_addr().unwrap());
+        let unused = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+        let client = UdpSocket::bind("127.0.0.1:0").unwrap();
+        client.connect(inbox.local_addr().unwrap()).unwrap();
+        chain.cut(|| assert_eq!((rustix::net::connect(&unused, &address), client.send(b"!").unwrap()), (Ok(()), 1)));
+        chain.assert_resumes();
+        assert_eq!((server.accept().is_ok(), inbox.recv(&mut [0; 9]).unwrap()), (true, 1));
     });
 }
 
