@@ -46,7 +46,10 @@ which is 0.15 ms at 10 ns and 0.15 ms at one call each. Stopping one thread take
 | Stay on the thread's core, and do not ask whether anonymous pages are a file's | | 0.8 | 1.5 |
 
 The last two were measured only together. We had blamed the size of the mappings, but each was quick when it was scanned alone and again. The likely cost is a cache miss for each page that the kernel must classify,
-on the cold core where a child process ran. What is left for PyTorch is that same question about its libraries' pages. Protecting those too would spare it, but turns off the kernel's faulting ahead. Not tried.
+on the cold core where a child process ran.
+
+That same question about its libraries' pages was most of PyTorch's 13 ms. Since the first table, the pages of a large mapping that is wholly its file's are protected too, and only those that are new or written are asked about.
+That alone took inference to 4.7 ms, and left the counter at 1.5. The kernel no longer faults ahead in those mappings, and a fork copies their page tables. Neither cost was measured.
 
 ## That it is right
 

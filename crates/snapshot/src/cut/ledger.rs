@@ -61,6 +61,11 @@ impl Ledger {
         self.cuts > 0
     }
 
+    /// Whether the process had any page of its own there at the last cut.
+    pub fn holds_any(&self, range: &Range<usize>) -> bool {
+        self.held.get(self.held.partition_point(|held| held.end <= range.start)).is_some_and(|it| it.start < range.end)
+    }
+
     /// Whether a page that has been written is better compared in the next cut too, than protected. Counts of
     /// references write many pages in every call and never change them, so it goes by how soon a page is written again.
     pub fn is_hot(&mut self, address: usize) -> bool {

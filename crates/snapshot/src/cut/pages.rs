@@ -14,6 +14,8 @@ use crate::image::{Region, carried};
 use crate::sys::PAGE_BYTES;
 
 const READ_PAGES: usize = 32;
+/// To tell whether so many pages are a file's costs more than another question.
+const LARGE_BYTES: usize = 256 << 10;
 
 pub struct Pass<'a> {
     ledger: &'a mut Ledger,
@@ -35,7 +37,7 @@ impl<'a> Pass<'a> {
         watch: &Watch,
         unchanged: &[Range<usize>],
     ) -> io::Result<()> {
-        let (memory, spans) = (File::open("/proc/thread-self/mem")?, find_own(regions, watch)?);
+        let (memory, spans) = (File::open("/proc/thread-self/mem")?, self.find_own(regions, watch)?);
         let mut rest = &spans[..];
         for (region, contents) in regions {
             let Range { start, end } = region.range;
@@ -54,6 +56,36 @@ impl<'a> Pass<'a> {
             }
         }
         Ok(())
+    }
+
+    /// In order. It asks about many regions at once.
+    fn find_own(&self, regions: &[(Region, Contents)], watch: &Watch) -> io::Result<Vec<Span>> {
+        let mut questions: Vec<(Range<usize>, bool)> = Vec::new();
+        let mut may_join = false;
+        for (region, contents) in regions {
+            let (range, is_large) = (&region.range, region.range.len() >= LARGE_BYTES);
+            let may_be_the_files = is_large
+                && region.file.is_some()
+                && watch.is_protecting()
+                && self.ledger.has_cut()
+                && !self.ledger.holds_any(range);
+            if *contents != Contents::Written || (may_be_the_files && watch.is_still_the_files(range)?) {
+                may_join = false;
+                continue;
+            }
+            let has_files = region.file.is_some() || !is_large;
+            let can_bridge = |gap: Range<usize>| gap.is_empty() || (watch.skips_gaps() && !holds_arena(gap));
+            match questions.last_mut() {
+                Some((last, had_files)) if may_join && *had_files == has_files && can_bridge(last.end..range.start) => {
+                    last.end = range.end;
+                }
+                _ => questions.push((range.clone(), has_files)),
+            }
+            may_join = true;
+        }
+        let mut spans = Vec::new();
+        questions.into_iter().try_for_each(|(range, has_files)| watch.find(range, has_files, &mut spans))?;
+        Ok(spans)
     }
 
     fn own(&mut self, memory: &File, region: &Region, span: Span, watch: &Watch) {
@@ -123,25 +155,6 @@ impl<'a> Pass<'a> {
     pub fn finish(self) -> Vec<Range<usize>> {
         self.ledger.finish(self.held)
     }
-}
-
-/// In order. It asks about many regions at once.
-fn find_own(regions: &[(Region, Contents)], watch: &Watch) -> io::Result<Vec<Span>> {
-    /// To tell whether so many pages are a file's costs more than another question.
-    const LARGE_BYTES: usize = 128 << 10;
-    let is_large_and_anonymous = |region: &Region| region.file.is_none() && region.range.len() >= LARGE_BYTES;
-    let go_together = |(one, first): &(Region, Contents), (next, second): &(Region, Contents)| {
-        first == second
-            && is_large_and_anonymous(one) == is_large_and_anonymous(next)
-            && (one.range.end == next.range.start
-                || (watch.skips_gaps() && !holds_arena(one.range.end..next.range.start)))
-    };
-    let mut spans = Vec::new();
-    for group in regions.chunk_by(go_together).filter(|group| group[0].1 == Contents::Written) {
-        let range = group[0].0.range.start..group[group.len() - 1].0.range.end;
-        watch.find(range, !is_large_and_anonymous(&group[0].0), &mut spans)?;
-    }
-    Ok(spans)
 }
 
 fn holds_arena(gap: Range<usize>) -> bool {

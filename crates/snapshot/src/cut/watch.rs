@@ -71,7 +71,7 @@ pub fn descriptor() -> Option<RawFd> {
 pub fn start(wanted: Tracking) -> Tracking {
     stop();
     let can_scan =
-        || File::open("/proc/thread-self/pagemap").and_then(|it| scan(&it, 0..0, false, &mut vec![])).is_ok();
+        || File::open("/proc/thread-self/pagemap").and_then(|it| scan(&it, 0..0, Wanted::Present, &mut vec![])).is_ok();
     match wanted {
         _ if !can_scan() => Tracking::Pagemap,
         Tracking::Faults if open().is_err() => Tracking::Scan,
@@ -113,14 +113,25 @@ unsafe fn control<const N: usize>(number: RawFd, request: usize, words: &mut [u6
     unsafe { syscall(libc::SYS_ioctl, [number as usize, request, address_mut(words)]) }
 }
 
-fn scan(pagemap: &File, range: Range<usize>, has_files: bool, spans: &mut Vec<Span>) -> io::Result<()> {
+#[derive(Clone, Copy, PartialEq)]
+enum Wanted {
+    Present,
+    /// To tell a file's page from a copy, the kernel must look at more than the page table, which takes ten times as long.
+    Own,
+    Unprotected,
+}
+
+fn scan(pagemap: &File, range: Range<usize>, wanted: Wanted, spans: &mut Vec<Span>) -> io::Result<()> {
     let (mut found, mut start) = (Vec::<[u64; 3]>::with_capacity(SCAN_BATCH), range.start as u64);
-    // To tell a file's page from a copy, the kernel must look at more than the page table.
-    let unwanted = if has_files { FILES_OWN } else { 0 };
+    let (inverted, required) = match wanted {
+        Wanted::Present => (0, 0),
+        Wanted::Own => (FILES_OWN, FILES_OWN),
+        Wanted::Unprotected => (0, WRITTEN),
+    };
     loop {
         let (room, told) = (found.as_mut_ptr().expose_provenance() as u64, CAN_BE_PROTECTED | WRITTEN | SWAPPED);
         let (end, batch) = (range.end as u64, SCAN_BATCH as u64);
-        let mut request = [96, 0, start, end, 0, room, batch, 0, unwanted, unwanted, PRESENT | SWAPPED, told];
+        let mut request = [96, 0, start, end, 0, room, batch, 0, inverted, required, PRESENT | SWAPPED, told];
         // SAFETY: it is a `pm_scan_arg`, and the kernel says how much of the room it has filled.
         unsafe { found.set_len(control(pagemap.as_raw_fd(), PAGEMAP_SCAN, &mut request)?) };
         spans.extend(found.iter().map(|&[start, end, kind]| {
@@ -167,12 +178,29 @@ impl Watch {
             return Ok(());
         }
         let first = spans.len();
-        scan(&self.pagemap, range, has_files, spans)?;
+        scan(&self.pagemap, range, if has_files { Wanted::Own } else { Wanted::Present }, spans)?;
         // Whoever else protects pages does not do so for these cuts.
         for span in spans[first..].iter_mut().filter(|span| span.state == State::Clean && !self.is_protecting()) {
             span.state = State::Written;
         }
         Ok(())
+    }
+
+    /// For a mapping of a file in which the process had no page of its own, such as a library's code: whether that is
+    /// still so. The file's pages are protected too, so that only those which are new or written need be looked at.
+    pub fn is_still_the_files(&self, range: &Range<usize>) -> io::Result<bool> {
+        let (mut touched, mut own) = (Vec::new(), Vec::new());
+        scan(&self.pagemap, range.clone(), Wanted::Unprotected, &mut touched)?;
+        let Some((first, last)) = touched.first().zip(touched.last()) else { return Ok(true) };
+        scan(&self.pagemap, first.range.start..last.range.end, Wanted::Own, &mut own)?;
+        if own.iter().any(|span| span.state != State::Absent) || touched.iter().any(|it| it.state == State::Absent) {
+            return Ok(false);
+        }
+        if touched.iter().any(|span| span.state == State::Unwatched) {
+            self.register(range);
+        }
+        touched.into_iter().for_each(|span| self.protect(span.range));
+        Ok(true)
     }
 
     /// It takes a whole mapping, so as not to split it. If that fails, its pages are only compared again.

@@ -117,6 +117,33 @@ fn pages_that_were_changed_and_then_hidden_or_shared_are_held() {
 }
 
 #[test]
+fn code_that_is_patched_between_two_cuts_and_protected_again_is_held() {
+    alone(|folder| {
+        fs::write(folder.join("code"), noise(5, 1 << 20)).unwrap();
+        let code = map(1 << 20, libc::MAP_PRIVATE, File::open(folder.join("code")).unwrap().as_raw_fd());
+        // SAFETY: nothing writes to it while it is read-only.
+        let protect = |it: &mut [u8], how| unsafe { libc::mprotect(it.as_mut_ptr().cast(), it.len(), how) };
+        protect(code, libc::PROT_READ);
+        let mut chain = Chain::begin(folder, Tracking::Faults, options());
+        // The first has been read, and the second never.
+        for (place, is_read) in [(9 * PAGE, true), (200 * PAGE, false)] {
+            _ = is_read.then(|| black_box(code[place]));
+            (0..2).for_each(|_| _ = chain.cut(|| ()));
+            protect(code, libc::PROT_READ | libc::PROT_WRITE);
+            code[place..][..5].copy_from_slice(b"patch");
+            protect(code, libc::PROT_READ);
+            chain.cut(|| assert_eq!(&black_box(&code)[place..][..5], b"patch"));
+            chain.assert_resumes();
+            // SAFETY: it only goes back to the file's bytes.
+            unsafe { libc::madvise(code.as_mut_ptr().cast(), code.len(), libc::MADV_DONTNEED) };
+            _ = is_read.then(|| black_box(code[place]));
+            chain.cut(|| assert!(**black_box(&code) == noise(5, 1 << 20)));
+            chain.assert_resumes();
+        }
+    });
+}
+
+#[test]
 fn a_page_that_forks_wipe_is_still_wiped_after_a_restore() {
     alone(|folder| {
         let mut chain = Chain::begin(folder, Tracking::Faults, options());
