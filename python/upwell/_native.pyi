@@ -759,7 +759,11 @@ def replace_signal_handler(number: int, handler: Callable[..., object]) -> None:
 
 @final
 class Gate:
-    """Holds a worker's outputs back for cuts of its process. See `client::Gate`."""
+    """Holds a worker's outputs back for cuts of its process. See `client::Gate`.
+
+    `capture_image` and `Cutter.cut` take one as `gated=(gate, changes)`, and decline if there have been more `changes`.
+    `send` or `give_up` must follow. A restored process has taken over the session at the front of its note.
+    """
 
     def __new__(cls, session: Session) -> Gate: ...
     @property
@@ -775,24 +779,14 @@ class Gate:
     def give_up(self) -> None:
         """On the cut that has been taken, if any. Its outputs go on waiting."""
 
-    def exempt_thread(self) -> None:
-        """For one that sees an image to the node, which outputs may be waiting for."""
-
-    def await_need(self) -> bool:
-        """Returns once a cut is wanted, and whether the node has a chain for it."""
+    def await_need(self, rest_s: float) -> bool:
+        """Returns once a cut is wanted, and whether the node has a chain for it. Running steps first get `rest_s`."""
 
     def settle(self, *, is_thorough: bool = False) -> None:
         """Returns once no output is held, or if it `is_thorough` no request at all."""
 
     def may_cut(self) -> bool:
         """Whether the process has nothing left to replay, as far as it knows."""
-
-    def cut(self, capture: Callable[..., Any], args: tuple[Any, ...], options: dict[str, Any], changes: int) -> Any:
-        """Calls `capture`, which must be native, while no other thread can use the session. Then `send` or `give_up`.
-
-        It adds the session's own to the `options`. If that returns `Resumed`, the session has been taken over by the
-        handover at the front of its note. None if there can be no cut just now, or there have been more `changes`.
-        """
 
     def send(self, link: Outgoing, *, is_base: bool) -> bool:
         """Returns whether the node keeps it. The outputs leave either way."""

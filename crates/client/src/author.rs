@@ -10,7 +10,7 @@ use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, 
 use upwell_session::{Confirmation, Made, Program, Purpose, Role, Staged};
 
 use crate::state::Allocation;
-use crate::threads::context::Contexts;
+use crate::threads::context::{self, Contexts};
 use crate::threads::exchange::Exchange;
 use crate::threads::waiters::Want;
 use crate::transport::memory::Memory;
@@ -105,6 +105,11 @@ impl Author {
         }
         let session = state.speak();
         let op = op(session.next_id(), session.program_for(context));
+        // A confirmation would be taken to cover the requests that it has overtaken.
+        let purpose = match purpose {
+            Purpose::Shown if session.is_gated() && context::is_checkpointing() => Purpose::Argument,
+            purpose => purpose,
+        };
         let proposal = session.propose(context, purpose, op, blobs);
         proposal.known().map_or_else(|| self.exchange.drive(host, state, proposal), Ok)
     }

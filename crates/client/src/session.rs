@@ -25,7 +25,7 @@ use crate::author::Author;
 use crate::long_wait::{Budget, PART_OBJECTS, get_in_parts, wait_in_parts};
 use crate::state::State;
 use crate::threads::alarm::Bell;
-use crate::threads::context::Contexts;
+use crate::threads::context::{self, Contexts};
 use crate::threads::exchange::Exchange;
 use crate::threads::fork::Birthplace;
 use crate::threads::keeper;
@@ -187,6 +187,12 @@ impl Session {
         // It may be refused, and must then not be remembered as stored.
         if is_code && is_large && self.author.saves {
             self.author.confirm(host, Some(Confirmation::acceptance(made)))?;
+        }
+        // It has passed the gate unconfirmed, and its checkpoint must know whether there was room for it.
+        if purpose == Purpose::Shown && !made.needs_save && context::is_checkpointing() {
+            self.wait(host, &[object.id()], 1, None)?;
+            let refusal = self.author.exchange.lock()?.session.refusal_of(made.id);
+            return refusal.map_or(Ok(object), |failure| Err(Error::Refused(failure)));
         }
         self.author.settle(host, made).map(|()| object)
     }

@@ -15,13 +15,13 @@ use upwell_session::{self as session, CaptureStage, Fault, Output, Role, Staged,
 use crate::Ending;
 use crate::inputs::Inputs;
 use crate::threads::alarm::{Alarm, Bell};
+use crate::threads::context;
 use crate::threads::waiters::{Waiters, Want};
 use crate::transport::burst::Burst;
 use crate::transport::connection::{Connection, Heard, Welcome, breach};
 use crate::transport::memory::Memory;
 use crate::values::lease::Lease;
 use crate::worker::footprint::Footprint;
-use crate::worker::gate;
 use crate::worker::pool::Pool;
 
 /// The submissions of a burst share writes, within these two limits.
@@ -203,7 +203,7 @@ impl State {
     /// Does all that the state machine asks for. No thread lets go of the lock before this.
     pub fn carry_out(&mut self) {
         let is_gated = self.session.is_gated();
-        self.session.bypass_gate(is_gated && gate::is_exempt());
+        self.session.bypass_gate(is_gated && context::is_checkpointing());
         while let Some(output) = self.session.poll_output() {
             match output {
                 Output::Request(request, blobs) => self.push(request, blobs),

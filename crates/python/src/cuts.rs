@@ -6,9 +6,9 @@ use std::slice;
 use pyo3::exceptions::PyBufferError;
 use pyo3::types::PyDict;
 use pyo3::{ffi, prelude::*};
-use upwell_interpose::exempt;
 use upwell_snapshot::{Chain, Cut, Index, Tracking};
 
+use crate::gate::{self, Gated};
 use crate::images::{Buffers, Resumed, declined, options_of, refused};
 
 #[pyclass(module = "upwell._native")]
@@ -86,18 +86,24 @@ impl Cutter {
     }
 
     /// It keeps the interpreter's lock, and runs no Python.
-    #[pyo3(signature = (attachment = &[][..], **options))]
+    #[pyo3(signature = (attachment = &[][..], *, gated = None, **options))]
     pub fn cut<'py>(
         &mut self,
         py: Python<'py>,
         attachment: &[u8],
+        gated: Gated,
         options: Option<&Bound<PyDict>>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let options = options_of(options)?;
         let process = std::process::id();
         let cutter = self.unviewed()?;
         // SAFETY: the caller answers for what it leaves out.
-        let cut = exempt(|| unsafe { cutter.cut(&options, attachment) });
+        let cut = gate::capture(
+            gated,
+            options,
+            |options| unsafe { cutter.cut(options, attachment) },
+            |it| if let Cut::Resumed(it) = it { Some(it) } else { None },
+        )?;
         let delta = match cut.map_err(|why| declined(py, why))? {
             Cut::Taken(delta) => delta,
             Cut::Resumed(resumed) => return Ok(Bound::new(py, Resumed::of(py, resumed, process))?.into_any()),

@@ -1,16 +1,16 @@
 //! The gate that holds a worker's outputs back for cuts of its process.
 
-use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+use std::{mem, time::Duration};
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
-use pyo3::types::{PyDict, PyTuple};
-use pyo3::{ffi, intern, prelude::*};
+use pyo3::prelude::*;
 use upwell_client as client;
+use upwell_interpose::exempt;
 use upwell_protocol::{BlobId, Set};
+use upwell_snapshot::{Declined, Options, Resumed};
 
 use crate::host::OrRaise;
-use crate::images::Resumed;
 use crate::payload::{self, Source};
 use crate::session::Session;
 
@@ -29,23 +29,44 @@ impl Gate {
     }
 }
 
-/// Keeps finalizers from running, since one might want the session.
-struct NoCollections(bool);
+/// A gate, and the [`client::Gate::changes`] that its caller has seen.
+pub type Gated<'py> = Option<(Bound<'py, Gate>, u64)>;
 
-impl NoCollections {
-    fn begin(_: Python) -> Self {
-        // SAFETY: the interpreter's lock is held.
-        NoCollections(unsafe { ffi::PyGC_Disable() } != 0)
+/// Has `take` capture or cut the process. With a gate, no other thread can use the session meanwhile, and a restored
+/// process has taken over the one in its note by the time that this returns.
+///
+/// Other threads wait for the session while they hold the interpreter. So `take` must not touch that, since PyO3 may let
+/// go of it even to make an exception.
+pub fn capture<T>(
+    gated: Gated,
+    mut options: Options,
+    take: impl FnOnce(&Options) -> Result<T, Declined>,
+    resumed: fn(&mut T) -> Option<&mut Resumed>,
+) -> PyResult<Result<T, Declined>> {
+    let Some((gate, changes)) = gated else { return Ok(exempt(|| take(&options))) };
+    let (py, gate) = (gate.py(), gate.get());
+    gate.client().await_blobs(&gate.session.get().host(py)).or_raise()?;
+    let Some(frozen) = gate.client().freeze(changes).or_raise()? else {
+        return Ok(Err(Declined::Failed("another thread was in the way".into())));
+    };
+    options.leave_descriptors.extend(&frozen.holdings().descriptors);
+    for loan @ &(_, (start, size_bytes)) in &frozen.holdings().loans {
+        options.copy_ranges.push(start..start + size_bytes);
+        options.unchanged_ranges.extend(gate.loans.lock().contains(loan).then_some(start..start + size_bytes));
     }
-}
-
-impl Drop for NoCollections {
-    fn drop(&mut self) {
-        if self.0 {
-            // SAFETY: it still is.
-            unsafe { ffi::PyGC_Enable() };
-        }
+    let mut outcome = exempt(|| take(&options));
+    let Some(resumed) = outcome.as_mut().ok().and_then(resumed) else {
+        *gate.sealed.lock() = Some(frozen.thaw());
+        return Ok(outcome);
+    };
+    gate.loans.lock().clear();
+    let descriptors = mem::take(&mut resumed.descriptors).try_into().map_err(|_| client::Error::BadPayload);
+    if let Err(error) = descriptors.and_then(|descriptors| frozen.resume(&resumed.note, descriptors)) {
+        // Its threads must not go on with no session.
+        eprintln!("a restored worker could not take over its session: {error}");
+        crate::script::traps::exit_now(1);
     }
+    Ok(outcome)
 }
 
 #[pymethods]
@@ -73,12 +94,8 @@ impl Gate {
         self.client().changes().or_raise()
     }
 
-    fn exempt_thread(&self) {
-        self.client().exempt_thread();
-    }
-
-    fn await_need(&self, py: Python) -> PyResult<bool> {
-        self.client().await_need(&self.session.get().host(py)).or_raise()
+    fn await_need(&self, py: Python, rest_s: f64) -> PyResult<bool> {
+        self.client().await_need(&self.session.get().host(py), Duration::from_secs_f64(rest_s)).or_raise()
     }
 
     #[pyo3(signature = (*, is_thorough=false))]
@@ -88,50 +105,6 @@ impl Gate {
 
     fn may_cut(&self) -> PyResult<bool> {
         self.client().may_cut().or_raise()
-    }
-
-    fn cut<'py>(
-        &self,
-        capture: &Bound<'py, PyAny>,
-        args: &Bound<'py, PyTuple>,
-        options: &Bound<'py, PyDict>,
-        changes: u64,
-    ) -> PyResult<Option<Bound<'py, PyAny>>> {
-        let py = capture.py();
-        if !self.client().await_blobs(&self.session.get().host(py)).or_raise()? {
-            return Ok(None);
-        }
-        let _collections = NoCollections::begin(py);
-        let Some(frozen) = self.client().freeze(changes).or_raise()? else { return Ok(None) };
-        let capture = || {
-            let left = options.as_any().get_item(intern!(py, "leave_fds"))?;
-            left.call_method1(intern!(py, "extend"), (&frozen.holdings().descriptors,))?;
-            options.set_item(intern!(py, "copy_ranges"), frozen.holdings().ranges())?;
-            let earlier = self.loans.lock();
-            let unchanged = frozen.holdings().loans.iter().filter(|it| earlier.contains(it)).map(|(_, range)| *range);
-            options.set_item(intern!(py, "unchanged_ranges"), Vec::from_iter(unchanged))?;
-            drop(earlier);
-            capture.call(args, Some(options))
-        };
-        let outcome = capture();
-        let Some(resumed) = outcome.as_ref().ok().and_then(|outcome| outcome.cast::<Resumed>().ok()) else {
-            *self.sealed.lock() = Some(frozen.thaw());
-            return outcome.map(Some);
-        };
-        let take_over = || {
-            let descriptors: [RawFd; 2] = resumed.getattr(intern!(py, "fds"))?.extract()?;
-            // SAFETY: the restore has just opened them for this process, and nothing else knows their numbers.
-            let descriptors = descriptors.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor) });
-            let note: Vec<u8> = resumed.getattr(intern!(py, "note"))?.extract()?;
-            self.loans.lock().clear();
-            frozen.resume(&note, descriptors).or_raise()
-        };
-        if let Err(error) = take_over() {
-            // Its threads must not go on with no session.
-            eprintln!("a restored worker could not take over its session: {error}");
-            crate::script::traps::exit_now(1);
-        }
-        outcome.map(Some)
     }
 
     #[pyo3(signature = (link, *, is_base))]

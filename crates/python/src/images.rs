@@ -13,6 +13,8 @@ use upwell_interpose::exempt;
 use upwell_link::private;
 use upwell_snapshot::{Captured, Declined, Index, Options, Refused, Requirements, Spares, Writer};
 
+use crate::gate::{self, Gated};
+
 pyo3::create_exception!(upwell._native, SnapshotDeclined, PyRuntimeError, "No image was made, for the reason given.");
 pyo3::create_exception!(upwell._native, ImageRefused, PyRuntimeError, "The image cannot be restored here.");
 
@@ -64,26 +66,26 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
 }
 
 #[pyfunction]
-#[pyo3(signature = (out_fd, *, earlier = vec![], **options))]
+#[pyo3(signature = (out_fd, *, earlier = vec![], gated = None, **options))]
 pub fn capture_image<'py>(
     py: Python<'py>,
     out_fd: u16,
     earlier: Vec<Bound<PyAny>>,
+    gated: Gated,
     options: Option<&Bound<'py, PyDict>>,
 ) -> PyResult<Bound<'py, PyAny>> {
     let earlier = Buffers::of(&earlier)?;
     let options = Options { earlier: earlier.slices(), ..options_of(options)? };
     let process = std::process::id();
+    let awaits_reference = options.awaits_reference;
     // SAFETY: the caller keeps the file open for the call, and answers for what it leaves out.
-    let captured = exempt(|| unsafe { upwell_snapshot::capture(BorrowedFd::borrow_raw(out_fd.into()), &options) });
+    let take = |options: &Options| unsafe { upwell_snapshot::capture(BorrowedFd::borrow_raw(out_fd.into()), options) };
+    let captured =
+        gate::capture(gated, options, take, |it| if let Captured::Resumed(it) = it { Some(it) } else { None })?;
     match captured.map_err(|why| declined(py, why))? {
         Captured::Writing(writer) => {
             let (pause_s, descriptor) = (writer.pause().as_secs_f64(), writer.descriptor());
-            Ok(Bound::new(
-                py,
-                ImageWriter { writer: Some(writer), pause_s, descriptor, awaits_reference: options.awaits_reference },
-            )?
-            .into_any())
+            Ok(Bound::new(py, ImageWriter { writer: Some(writer), pause_s, descriptor, awaits_reference })?.into_any())
         }
         Captured::Resumed(resumed) => Ok(Bound::new(py, Resumed::of(py, resumed, process))?.into_any()),
     }

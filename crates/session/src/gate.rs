@@ -10,12 +10,13 @@ use std::mem;
 use upwell_protocol::session::{Branch, Cut, Op, PutKind, Request};
 use upwell_protocol::{BlobId, Duration, ObjectId, TaskId, Time, Value};
 
-use crate::{CaptureStage, Identity, Output, RecordedInputs, Session, Staged, Urgency};
+use crate::{Identity, Output, RecordedInputs, Session, Staged, Urgency};
 
 /// What no output has needed yet goes with a cut of its own once it comes to this.
 const MAX_RIDING_BYTES: usize = 256 << 10;
-/// A cut needs the interpreter, which native code may keep for any length of time. Outputs wait no longer for that.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// A cut needs the interpreter, which native code may keep for any length of time. And it waits for an ordinary image,
+/// which may be slow to copy. Outputs wait no longer than this for either.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Position {
@@ -61,7 +62,7 @@ pub(crate) struct Gate {
     riding_bytes: usize,
     /// Something that is held needs a cut, beyond what the one under way covers.
     is_due: bool,
-    due_since: Option<Time>,
+    due_by: Option<Time>,
     /// A cut is under way, and covers so many of those that are held.
     sealed: Option<usize>,
     /// It was told to open meanwhile, and to be left so.
@@ -117,7 +118,7 @@ impl Gate {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.due_since.map(|since| since + PATIENCE)
+        self.due_by
     }
 
     pub fn handle_verdict(&mut self, is_kept: bool) {
@@ -143,7 +144,8 @@ impl Gate {
         match (self.position, class_of(request), &request.op) {
             (Position::Open, ..) | (_, Class::Free, _) => false,
             (_, _, Op::Submit { .. } | Op::Put { .. } | Op::Get(_) | Op::Wait { .. }) if is_exempt => false,
-            (_, _, Op::Describe | Op::EndCheckpoint(_) | Op::FindReference { .. } | Op::Hold(_)) if is_exempt => false,
+            (_, _, Op::Describe | Op::Abandon(_) | Op::EndCheckpoint(_) | Op::FindReference { .. }) if is_exempt => false,
+            (_, _, Op::Hold(objects)) if is_exempt && !self.releases_any(objects) => false,
             // It marks a place in the history, and no cut can be taken until its image is done.
             (.., Op::BeginCheckpoint) => {
                 if self.has_holding() {
@@ -156,6 +158,12 @@ impl Gate {
             (Position::Ajar, class, _) => class == Class::Output,
             (Position::Closed, class, _) => class != Class::Follower || !self.is_settled(),
         }
+    }
+
+    fn releases_any(&self, objects: &[ObjectId]) -> bool {
+        let mut released =
+            self.held.iter().filter_map(|(it, _)| if let Op::Release(ids) = &it.op { Some(ids) } else { None });
+        released.any(|ids| ids.iter().any(|id| objects.contains(id)))
     }
 
     fn hold(&mut self, request: Request, blobs: Vec<Staged>) {
@@ -185,7 +193,7 @@ impl Gate {
             let notice = self.holds.take().map(|_| (Op::Uncover, Vec::new()));
             self.release(notice, self.held.len());
         }
-        (self.position, self.is_due, self.due_since, self.riding_bytes) = (position, false, None, 0);
+        (self.position, self.is_due, self.due_by, self.riding_bytes) = (position, false, None, 0);
     }
 
     fn unseal(&mut self) {
@@ -273,10 +281,9 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.released.extend(passed);
     }
 
-    /// Starts the clock on a cut that is due and that nothing of the engine's holds up.
+    /// Starts the clock on a cut that is due.
     pub fn time_gate(&mut self, now: Time) {
-        let is_waiting = self.gate.is_due() && self.capture != CaptureStage::UnderWay;
-        self.gate.due_since = is_waiting.then(|| self.gate.due_since.unwrap_or(now));
+        self.gate.due_by = self.gate.is_due().then(|| self.gate.due_by.unwrap_or(now + PATIENCE));
     }
 
     /// Whether the process is known to have nothing left to replay. Its node has the last word.
@@ -296,7 +303,7 @@ impl<I: RecordedInputs> Session<I> {
         self.sort_outputs();
         let gate = &mut self.gate;
         (gate.position, gate.sealed) = (Position::Closed, Some(gate.held.len()));
-        (gate.is_due, gate.due_since, gate.riding_bytes) = (false, None, 0);
+        (gate.is_due, gate.due_by, gate.riding_bytes) = (false, None, 0);
         if may_have_more {
             refs.extend(gate.holds.iter().flatten().copied().chain(gate.held.iter().flat_map(|(it, _)| made_by(it))));
         }

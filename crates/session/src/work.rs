@@ -162,6 +162,11 @@ impl Work {
         self.background
     }
 
+    /// Whether it has no step at all, running or queued.
+    pub fn is_at_rest(&self) -> bool {
+        self.steps.is_empty() && self.orders.is_empty()
+    }
+
     pub fn is_idle(&self) -> bool {
         (self.steps.is_empty() || self.is_concurrent) && self.orders.is_empty()
     }

@@ -3,12 +3,19 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use upwell_protocol::ObjectId;
 use upwell_session::Context;
 
 use crate::inputs::stint;
 
 thread_local! {
     static CURRENT: Cell<(u64, Context)> = Cell::default();
+}
+
+/// Whether the calling thread acts for the step of all zeros, as those do that make a checkpoint's parts. Outputs may
+/// be waiting for that checkpoint, so the gate lets such a thread's requests pass.
+pub fn is_checkpointing() -> bool {
+    CURRENT.get().1.step == Some(ObjectId::from_bytes([0; ObjectId::BYTES]).task)
 }
 
 /// One session's contexts. What a thread left unfinished in an earlier session does not show through.

@@ -3,7 +3,6 @@
 //! Unlike an image at rest, a cut finds the other threads anywhere, even asleep on this session. So the session's lock is
 //! held across it, and a restored process changes its connection in place before any other thread can have that lock.
 
-use std::cell::Cell;
 use std::os::fd::OwnedFd;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,18 +18,10 @@ use crate::{Error, Host, Outgoing, Recorder, Session};
 
 /// A chain that is behind waits this long for an output, which would need another cut anyway.
 const LAPSE_PATIENCE: Duration = Duration::from_millis(20);
+const REST_TICK: Duration = Duration::from_micros(500);
 /// How long a cut waits for a moment at which no thread is in the middle of writing a blob, and how often it looks.
 const STAGING_PATIENCE: Duration = Duration::from_secs(3);
 const STAGING_TICK: Duration = Duration::from_micros(200);
-
-thread_local! {
-    static IS_EXEMPT: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Whether the calling thread is seeing an image to the node, which outputs may be waiting for.
-pub(crate) fn is_exempt() -> bool {
-    IS_EXEMPT.get()
-}
 
 #[derive(Clone, Copy)]
 pub struct Gate<'a>(pub &'a Session);
@@ -72,23 +63,24 @@ impl<'a> Gate<'a> {
         Ok(self.0.author.exchange.open()?.session.changes())
     }
 
-    /// As [`is_exempt`], for the rest of the calling thread's life.
-    pub fn exempt_thread(self) {
-        IS_EXEMPT.set(true);
-        self.0.begin_batch();
-    }
-
-    /// Returns once a cut is wanted, and whether that may be a delta.
-    pub fn await_need(self, host: &impl Host) -> Result<bool, Error> {
-        let exchange = &self.0.author.exchange;
+    /// Returns once a cut is wanted, and whether that may be a delta. Steps that are running are first given the `rest`, in
+    /// which they get on, and more outputs gather.
+    pub fn await_need(self, host: &impl Host, rest: Duration) -> Result<bool, Error> {
+        let (exchange, rested_at) = (&self.0.author.exchange, Instant::now() + rest);
         loop {
             drop(exchange.wait(host, Want::Heard(session::Want::CutOrLapse), None)?);
             let until = Some(Instant::now() + LAPSE_PATIENCE);
             let mut state = exchange.wait(host, Want::Heard(session::Want::Cut), until)?;
             state.session.ask_for_cut();
-            if state.session.is_met(session::Want::Cut) {
+            if !state.session.is_met(session::Want::Cut) {
+                continue;
+            }
+            let left = rested_at.saturating_duration_since(Instant::now());
+            if left.is_zero() || state.session.work().is_at_rest() {
                 return Ok(state.session.has_chain());
             }
+            drop(state);
+            host.block(|| thread::sleep(left.min(REST_TICK)));
         }
     }
 
@@ -107,16 +99,13 @@ impl<'a> Gate<'a> {
         Ok(self.0.author.exchange.open()?.session.may_cut())
     }
 
-    /// Waits until every blob that has an ID of this session's is in a request. Returns false if that takes too long.
-    pub fn await_blobs(self, host: &impl Host) -> Result<bool, Error> {
+    /// Waits until every blob that has an ID of this session's is in a request. It gives up after a while.
+    pub fn await_blobs(self, host: &impl Host) -> Result<(), Error> {
         let began = Instant::now();
-        while self.0.author.exchange.open()?.is_staging() {
-            if began.elapsed() > STAGING_PATIENCE {
-                return Ok(false);
-            }
+        while self.0.author.exchange.open()?.is_staging() && began.elapsed() < STAGING_PATIENCE {
             host.block(|| thread::sleep(STAGING_TICK));
         }
-        Ok(true)
+        Ok(())
     }
 
     /// `None` if there can be no cut just now, or if there have been other [`Gate::changes`] than these.

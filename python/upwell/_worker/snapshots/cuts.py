@@ -24,6 +24,7 @@ from upwell import _native
 from upwell._native import Cutter, Gate, Noise, Performer, Resumed, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
+from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, outside
 from upwell._worker.snapshots import memory, references, restoring, signals, substitutes
@@ -34,10 +35,12 @@ if TYPE_CHECKING:
     from upwell._native import Session
     from upwell._process import Attachment, SnapshotHook
 
-IS_ON = os.environ.get("UPWELL_CUTS") == "on"
+IS_ON = os.environ.get("UPWELL_CUTS") != "off"
 """Cuts recover actors whose threads race. They are off while each is a whole image, which takes about 100 ms. Turn them
 on once there are deltas. See `journal/state-with-outputs.md`."""
 
+_REST_RATIO, _MAX_RUN_S = 2, 0.25
+"""Between two cuts, steps may run for so many times as long as one takes, within a limit."""
 _RETRIES = 8
 """Outputs wait for so many, since most of what is in the way is gone in a moment."""
 _FAILING_SHARE = 0.05
@@ -71,6 +74,7 @@ class Cuts:
         self._bases = references.ChainBases(session)
         self._reference = b""
         self._base_bytes = self._links = 0
+        self._pause_s = 0.0
         self._requirements = b""
         self._header: Header | None = None
         """The last that was sent. A delta has one only if that has changed."""
@@ -108,9 +112,9 @@ class Cuts:
         thread.attachment, failures = attachment, 0
         with unrecorded(), contextlib.suppress(SessionLost):
             while True:
-                has_chain = self.gate.await_need()
+                has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S))
                 with self._lock:
-                    began_s = time.monotonic()
+                    self._pause_s, began_s = 0.0, time.thread_time()
                     refusal = self._try_cut(has_chain)
                 failures = failures + 1 if refusal else 0
                 if refusal and failures <= _RETRIES and not isinstance(refusal, _LeftToHistory):
@@ -118,7 +122,8 @@ class Cuts:
                 elif refusal:
                     _note("opened")
                     self.gate.open()
-                    time.sleep(min((time.monotonic() - began_s) / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
+                    cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
+                    time.sleep(min(cost_s / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
                     self.gate.arm()
 
     def _try_cut(self, has_chain: bool) -> Exception | None:
@@ -143,7 +148,7 @@ class Cuts:
         if "numexpr" in sys.modules:
             raise _LeftToHistory("numexpr would take a restored process for a fork")
         self._changes = changes
-        header = header_of(self._subject, [], substitutes.wanted({}, []), lists_made=True)
+        header = header_of(self._subject, [], substitutes.wanted({}, []), lists_made=True, files=own_files.save())
         is_long = self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES) or self._links > _MAX_LINKS
         if has_chain and self._cutter.has_base and not is_long:
             self._send_delta(header, changes)
@@ -155,6 +160,7 @@ class Cuts:
         delta = self._stop_and(self._cutter.cut, (), changes)
         if delta is None:
             return
+        self._pause_s = delta.pause_s
         try:
             if delta.has_new_needs:
                 self._requirements = self._cutter.requirements or b""
@@ -178,6 +184,7 @@ class Cuts:
                 return
             reference = self._bases.lend(writer, header.job, header.subject)
             written = writer.wait()
+            self._pause_s = writer.pause_s + written.cpu_s
             self._requirements, self._links = written.requirements, 0
             self._base_bytes = max(written.size, reference.size_bytes if reference else 0)
             image = stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ))
@@ -211,13 +218,11 @@ class Cuts:
         }
         outcome = None
         try:
-            outcome = self.gate.cut(capture, args, options, changes)
+            outcome = capture(*args, gated=(self.gate, changes), **options)
         finally:
             if not isinstance(outcome, Resumed):
                 for hook in hooks:
                     hook.after_snapshot(is_restored=False)
-        if outcome is None:
-            raise Declined("another thread was in the way")
         return self._come_back(outcome, hooks, *before) if isinstance(outcome, Resumed) else outcome
 
     def _come_back(

@@ -509,7 +509,6 @@ class Snapshotter:
     ) -> None:
         """`holdings` keeps all that the image refers to alive meanwhile."""
         self._performer.act_for(NO_STEP)  # So its requests enter no history.
-        self.cuts.gate.exempt_thread()
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:
             made.sync(unsynced)

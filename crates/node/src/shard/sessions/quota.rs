@@ -29,6 +29,11 @@ const REPORT_LAG: Duration = Duration::from_millis(300);
 /// Other shards may be filling the same disks just as fast.
 const BURST_RIVALS: u64 = 4;
 
+/// A chain is begun only with room for its base, its deltas and the base that follows them. It must leave this much
+/// too, since a job can do without one but not without its history.
+const CHAIN_RATIO: u64 = 3;
+const CHAIN_RESERVE_BYTES: u64 = 256 << 20;
+
 pub(super) enum Ruling {
     /// Its values may have been replaced by the failure.
     Serve,
@@ -96,6 +101,11 @@ pub(super) fn rule(
         return Ruling::Serve;
     }
     if let Op::Cut(cut) = &request.op {
+        let is_new_base = cut.is_base && cut.state.blob().is_none_or(|blob| desk.keeper.progress(blob.id).is_none());
+        if is_new_base {
+            let shortage = cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes(&request.op), Need::Data);
+            return shortage.map_or(Ruling::Serve, Ruling::Refuse);
+        }
         let Some(failure) = shortage_for(cx, desk, &cut.state, Need::Data) else { return Ruling::Serve };
         if caller.short_since.is_none() {
             desk.ledger.snapshots.want_room(cx.now);
@@ -229,6 +239,7 @@ fn size_bytes(op: &Op) -> u64 {
     match op {
         Op::Submit { spec, .. } => spec.args.len() as u64,
         Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => bytes_of(value),
+        Op::Cut(cut) if cut.is_base => CHAIN_RATIO * bytes_of(&cut.state) + CHAIN_RESERVE_BYTES,
         Op::Cut(cut) => bytes_of(&cut.state),
         Op::Yield(yielded) => yielded.item.as_ref().map_or(0, bytes_of),
         Op::Finish(finish) => {

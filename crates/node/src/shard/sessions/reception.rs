@@ -232,6 +232,7 @@ impl Reception<'_> {
             }
             // Many values are tried at once, so that their copies are made side by side.
             let uncopied = values_of(request)
+                .filter(|_| refusal.is_none() || !matches!(request.op, Op::Cut(_)))
                 .filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value, Purpose::Awaited));
             let uncopied: Vec<_> = uncopied
                 .take(BLOBS_COPIED_AT_ONCE)
