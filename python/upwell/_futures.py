@@ -47,7 +47,7 @@ def awaitable_of(ref: ObjectRef[T]) -> asyncio.Future[T]:
 
 
 def are_any_awaited() -> bool:
-    return any(resolver.is_busy() for resolver in list(_resolvers.values()))
+    return any(resolver.is_busy() for resolver in list(resolvers.values()))
 
 
 class _Source:
@@ -267,12 +267,12 @@ class _Sequence:
         return time.monotonic() - self._missed_since < _UNBEGUN_PATIENCE_S
 
 
-_resolvers: dict[Session, _Resolver] = {}
+resolvers: dict[Session, _Resolver] = {}
 
 
 def _resolver_of(session: Session) -> _Resolver:
-    if session not in _resolvers:
-        _resolvers.setdefault(session, _Resolver(session))
-        for earlier in _resolvers.keys() - {session}:
-            _resolvers.pop(earlier, None)
-    return _resolvers[session]
+    if session not in resolvers:
+        resolvers.setdefault(session, _Resolver(session))
+        for earlier in resolvers.keys() - {session}:
+            resolvers.pop(earlier, None)
+    return resolvers[session]

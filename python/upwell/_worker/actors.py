@@ -139,8 +139,7 @@ class HostedActor:
             session, is_recorded = self._loaded.attachment.session, not self.settings.keeps_no_history
             self.background = Background(session, self.driver, self.cls.__name__, self._past, is_recorded=is_recorded)
             self._past.clear()
-            if is_recorded and not (self.settings.deterministic or self._asks_for_pickles() or process.is_script):
-                self._stage.snapshots.cuts.begin(f"The actor {self.cls.__name__}")
+            self._stage.snapshots.cuts.begin()
         return self.background
 
     def begin_exit(self) -> None:
@@ -211,6 +210,12 @@ class HostedActor:
         if self._stage.snapshots.obstacle():
             return True
         return self._asks_for_pickles() or (self._is_held_to_pickles and self.settings.checkpoint != "snapshot")
+
+    def may_have_cuts(self) -> bool:
+        """One that has been written to be pickled expects its hooks to bring it back."""
+        if not hasattr(self, "settings") or self.settings.keeps_no_history or self.settings.deterministic:
+            return False
+        return not (self._asks_for_pickles() or self.uses_gpu)
 
     def _asks_for_pickles(self) -> bool:
         has_hint = self.settings.checkpoint != "snapshot" and any(hasattr(self.cls, it) for it in _HINTS)

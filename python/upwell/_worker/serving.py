@@ -17,7 +17,6 @@ from upwell._native import (
     ObjectRef,
     PastTurns,
     Performer,
-    Recorder,
     Restore,
     Run,
     Session,
@@ -29,10 +28,11 @@ from upwell._recording import told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, leftovers, noise, randomness
 from upwell._worker.actors import HostedActor
-from upwell._worker.inputs import appends, made, maps, outside, owned, queues
+from upwell._worker.inputs import appends, maps, owned, queues
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
+from upwell._worker.policy import CheckpointPolicy
 from upwell._worker.results import FAILED, results_of
 from upwell._worker.snapshots import restoring
 from upwell._worker.snapshots.snapshotter import Snapshotter
@@ -44,8 +44,7 @@ if TYPE_CHECKING:
     from upwell._worker.performance import Outcome
 
 
-_is_worth_a_look, _take_noise = Recorder.is_worth_a_look, Noise.take_at_reply
-_replace_has_read = Noise.replace_has_read
+_take_noise = Noise.take_at_reply
 
 
 class Worker:
@@ -68,6 +67,7 @@ class Worker:
 
             self._orders = self._probe = probe.Probe(self._session, drill)
         self.snapshots = Snapshotter(self._session)
+        self.policy = CheckpointPolicy(self.snapshots, self._probe)
         interruptions.listen(self._performer)
 
     def serve(self, *, may_be_dormant: bool) -> NoReturn:
@@ -80,6 +80,7 @@ class Worker:
                     self.die_of(error)
                 # A cancellation has come just before a task's own code, or just after.
                 thread.run = thread.attachment = thread.classes_named = None
+                self.snapshots.cuts.end_task()
                 randomness.end_task()
                 queues.end_task()
                 owned.end_task()
@@ -157,18 +158,8 @@ class Worker:
             leftovers.end_task()
         self._output.finish_lines()
 
-    def is_saved_with_reply(self, run: Run) -> bool:
-        """For a concurrent actor's threads, as are the next two."""
-        actor = process.actor
-        assert actor is not None
-        if gpus.are_present:
-            actor.look_for_gpu()
-        if (_take_noise() | actor.needs_saving_for_finalizers()) and actor.is_due_for_noise(run):
-            actor.has_unsaved_noise = True
-        is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable
-        return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
-
     def finish_lines(self) -> None:
+        """For a concurrent actor's threads, as is the next."""
         self._output.finish_lines()
 
     def finish_call(self, outcome: Outcome, checkpoint: Outgoing | None = None) -> None:
@@ -207,6 +198,7 @@ class Worker:
                     thread.attachment, captures = loaded.attachment, loaded.captures
                     self._output.driver = driver = run.driver
                     process.task = label, driver, run.max_retries
+                    self.snapshots.cuts.task = run
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
@@ -253,33 +245,9 @@ class Worker:
                 actor.background.end_call()
             if actor.is_exiting:
                 raise ActorExit
-            if gpus.are_present and not actor.uses_gpu:
-                actor.look_for_gpu()
-            is_due = (
-                actor.is_due_at_birth(run) if kind == "constructor" else made.has_news and actor.look_for_shared_files()
-            )
-            is_due = is_due or actor.settings.checkpoint == "every_call"
-            if (_take_noise() | actor.needs_saving_for_finalizers()) and not is_due:
-                is_due = actor.is_due_for_noise(run)
-            if self._probe is not None and not is_due:
-                is_due = self._probe.wants_checkpoint(actor)
-            if actor.uses_gpu and not is_due:
-                is_due = actor.is_due_for_gpu(run)
-            if actor.watch is not None and not is_due:
-                is_due = actor.watch.is_due()
-            if actor.has_maps_in_images and not is_due:
-                is_due = actor.has_images_with_replies() and self.snapshots.open_files.have_maps_outrun_image()
-            locked = self.snapshots.locked_files
-            if locked.files and not is_due:
-                is_due = (locked.has_changed() or locked.has_let_go()) and actor.has_images_with_replies()
-            if _replace_has_read(False) and Recorder.is_recording():
-                outside.touch_unrecorded()
-            if _is_worth_a_look():
-                is_due = is_due or (locked.has_others() and actor.has_images_with_replies())
-                checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
-            if is_due and not run.finished:
-                checkpoint = actor.save_for_reply()
+            checkpoint = self.policy.with_reply(actor, run, checkpoint)
         else:
+            self.snapshots.cuts.end_task()
             randomness.end_task()
             _take_noise()
             queues.end_task()
@@ -296,13 +264,13 @@ class Worker:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
         self._orders.finish(results, checkpoint, digest_of)
-        if self.snapshots.cuts.ident:
-            self._await_reply()
+        if actor is not None and self.snapshots.cuts.ident:
+            self._await_reply(actor)
 
-    def _await_reply(self) -> None:
+    def _await_reply(self, actor: HostedActor) -> None:
         """Or else a crash in the next call would be counted against this one."""
-        if process.actor and process.actor.background:
-            process.actor.background.end_order()
+        if actor.background:
+            actor.background.end_order()
         self.snapshots.cuts.gate.settle()
 
     def _count_call(self, function: object, max_calls: int) -> None:

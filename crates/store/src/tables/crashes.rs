@@ -18,6 +18,9 @@ const SEES_MARKER: u8 = EXACT_RERUNS + 1;
 /// A step that has very many retries does not wait for the last before it forgets more than its tail.
 const MAX_RETRIES_ON_TAIL: u32 = 10;
 
+/// A job whose workers are killed so often before any step finishes may be the cause, as by the memory that it takes.
+const MAX_DEATHS_ON_CHAIN: u32 = 64;
+
 /// How a worker died.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Crash {
@@ -62,7 +65,7 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     if job.has_state_to_lose() {
         return restarts::lose(d, id, "its worker ended");
     }
-    if is_own_doing && is_chain_doomed(job, &during) {
+    if job.crashes >= MAX_DEATHS_ON_CHAIN || (is_own_doing && is_chain_doomed(job, &during)) {
         cuts::discard(d.tables, id);
     }
     let job = d.tables.jobs.named(id);
@@ -89,9 +92,11 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     // Of several that were running, none is known to have died of its inputs.
     let may_blame_inputs = is_own_doing && steps.len() == 1;
     for (index, outputs) in steps {
-        let job = d.tables.jobs.get_mut(&id).filter(|_| !is_own_doing);
-        if !job.is_some_and(|job| is_spared_by_its_cut(job, index, outputs)) {
-            strike(d, StepId { job: id, index }, outputs, may_blame_inputs);
+        let stays_in_cut = !is_own_doing && d.tables.job(id).is_some_and(|job| job.spec().is_concurrent());
+        let has_chain = d.tables.job(id).is_some_and(|job| job.current_chain().is_some());
+        strike(d, StepId { job: id, index }, outputs, may_blame_inputs);
+        if stays_in_cut && has_chain {
+            cuts::keep_current(d.tables, id);
         }
     }
 }
@@ -129,20 +134,6 @@ fn strike(d: &mut Delivery, id: StepId, outputs: u64, may_blame_inputs: bool) {
             _ => call_crashed(function, crashes),
         });
     }
-}
-
-/// A call that has no retry left is not run again if it goes on from a cut. And no reply that has shown its work so far
-/// could be taken back. It may have caused the kill all the same, as by the memory that it took, so there is a limit.
-fn is_spared_by_its_cut(job: &mut Job, index: u64, outputs: u64) -> bool {
-    let is_in_cut = job.actor.is_some() && job.current_chain().is_some_and(|chain| chain.has_begun(index));
-    if !is_in_cut || !job.is_last_attempt(index, outputs) {
-        return false;
-    }
-    let deaths = deaths_of(job, index);
-    *deaths = deaths.after(outputs);
-    let is_spared = deaths.exact_reruns < EXACT_RERUNS;
-    deaths.exact_reruns += u8::from(is_spared);
-    is_spared
 }
 
 /// For a step that has ended its own process. Returns true if it is to be run again just as it was, at no cost.

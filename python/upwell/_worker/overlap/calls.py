@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 from upwell._interface import ActorExit
 from upwell._native import Performer
-from upwell._process import thread
+from upwell._process import process, thread
 from upwell._worker.inputs import maps, markers
 from upwell._worker.overlap.lulls import Lulls
 from upwell._worker.overlap.spawning import here
@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from upwell._native import Outgoing, Run, Session
     from upwell._worker.overlap.turns import Turns
     from upwell._worker.performance import Outcome
+    from upwell._worker.policy import CheckpointPolicy
     from upwell._worker.snapshots.snapshotter import Snapshotter
 
 # How long an actor that ends itself gives its other calls to finish.
@@ -32,7 +33,8 @@ class Stage(Protocol):
 
     @property
     def snapshots(self) -> Snapshotter: ...
-    def is_saved_with_reply(self, run: Run) -> bool: ...
+    @property
+    def policy(self) -> CheckpointPolicy: ...
     def finish_lines(self) -> None: ...
     def finish_call(self, outcome: Outcome, checkpoint: Outgoing | None = None) -> None: ...
     def die_of(self, error: BaseException) -> None: ...
@@ -94,7 +96,8 @@ class Overlap(abc.ABC):
         maps.end_call()
         if call.id in self._leaving:
             return
-        if not self._stage.is_saved_with_reply(call.run):
+        assert process.actor is not None
+        if not self._stage.policy.is_due_when_alone(process.actor, call.run):
             return self._reply(call, outcome)
         with self._changed:  # Or two that end together might each leave it to the other.
             if len(self._open) > 1:

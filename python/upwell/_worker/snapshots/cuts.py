@@ -20,19 +20,18 @@ import traceback
 from collections.abc import Callable, Collection
 from typing import TYPE_CHECKING, Any
 
-from upwell import _native
+from upwell import _native, _recording
 from upwell._native import Cutter, Gate, Noise, Performer, Resumed, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, outside
-from upwell._worker.snapshots import memory, references, restoring, signals, substitutes
-from upwell._worker.snapshots.headers import STORE_MAPPINGS, gauges, header_of, standard_streams
+from upwell._worker.snapshots import headers, memory, references, restoring, signals, substitutes
 from upwell._worker.snapshots.writing import CHAIN_TAG, Declined, Header
 
 if TYPE_CHECKING:
-    from upwell._native import Session
+    from upwell._native import Run, Session
     from upwell._process import Attachment, SnapshotHook
 
 IS_ON = os.environ.get("UPWELL_CUTS") != "off"
@@ -63,13 +62,14 @@ class Cuts:
         self.gate = Gate(session)
         self.ident = 0
         """Of the thread that takes them, once there is one."""
-        self.count = 0
         self._session, self._obstacle, self._at_rest = session, obstacle, at_rest
         self._lock = _thread.allocate_lock()
         """Held for a cut, and for as long as an ordinary image is under way."""
         self._is_paused = False
-        self._streams = standard_streams()
-        self._subject = ""
+        self.task: Run | None = None
+        """The one that is running."""
+        self._attachment: Attachment | None = None
+        """Of the job whose outputs wait for cuts."""
         self._cutter = Cutter()
         self._bases = references.ChainBases(session)
         self._reference = b""
@@ -81,16 +81,33 @@ class Cuts:
         self._changes = 0
         """How many there had been when no thread was last found in the middle of one."""
 
-    def begin(self, subject: str) -> None:
-        """From now on the outputs of this process's job wait for cuts."""
-        if IS_ON and not self._obstacle() and not self._session.runs_ahead and _native.Capturer(self._session).saves:
-            self._subject = subject
-            self.ident = self.ident or _thread.start_new_thread(self._serve, (attached(),))
+    def begin(self) -> None:
+        """From now on the outputs of this process's job wait for cuts, if it may have any."""
+        if self._attachment is None and IS_ON and self._is_allowed() and not self._session.runs_ahead:
+            self._attachment = attached()
+            self.ident = self.ident or _thread.start_new_thread(self._serve, ())
             self.gate.arm()
+
+    def _is_allowed(self) -> bool:
+        if process.is_script or self._obstacle():
+            return False
+        if process.actor:
+            return process.actor.may_have_cuts()
+        # What a task has read under `unrecorded` must not reach the disks.
+        return self.task is not None and not self.task.deterministic and _recording.step_with_secrets != self.task.id
+
+    def end_task(self) -> None:
+        """Its result needs no cut."""
+        if self._attachment is not None:
+            self.gate.settle()
+            with self._lock:
+                self._attachment = None
+                self._cutter.end()
+        self.task = None
 
     def pause(self) -> None:
         """Ahead of an ordinary image, whose writer no cut could hold. Outputs wait until `carry_on`."""
-        if self.ident:
+        if self._attachment is not None:
             self.gate.settle(is_thorough=True)
             self._lock.acquire()
             self._is_paused = True
@@ -102,14 +119,17 @@ class Cuts:
 
     def begin_again(self) -> None:
         """This process has come back from an ordinary image, with a new session."""
-        self._streams, self._changes = standard_streams(), -1
-        if self.ident:
+        self._changes = -1
+        self._arm_again()
+
+    def _arm_again(self) -> None:
+        if self._attachment is not None:
             self.gate.arm()
 
-    def _serve(self, attachment: Attachment) -> None:
+    def _serve(self) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
         Performer(self._session).act_for(NO_STEP)
-        thread.attachment, failures = attachment, 0
+        failures = 0
         with unrecorded(), contextlib.suppress(SessionLost):
             while True:
                 has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S))
@@ -124,10 +144,11 @@ class Cuts:
                     self.gate.open()
                     cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
                     time.sleep(min(cost_s / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
-                    self.gate.arm()
+                    self._arm_again()
 
     def _try_cut(self, has_chain: bool) -> Exception | None:
         try:
+            thread.attachment, thread.run = self._attachment, self.task
             self._cut(has_chain)
             return None
         except SessionLost:
@@ -136,11 +157,13 @@ class Cuts:
             _note(f"refused {reason!r}")
             self.gate.give_up()
             return reason.with_traceback(None)
+        finally:
+            thread.attachment = thread.run = None
 
     def _cut(self, has_chain: bool) -> None:
         changes = self.gate.changes
-        if obstacle := self._obstacle():
-            raise _LeftToHistory(obstacle)
+        if self._attachment is None or not self._is_allowed():
+            raise _LeftToHistory("it may have no cuts")
         if not self.gate.may_cut():
             raise _LeftToHistory("it is being replayed")
         if changes != self._changes and _is_any_thread_in_change():
@@ -148,13 +171,15 @@ class Cuts:
         if "numexpr" in sys.modules:
             raise _LeftToHistory("numexpr would take a restored process for a fork")
         self._changes = changes
-        header = header_of(self._subject, [], substitutes.wanted({}, []), lists_made=True, files=own_files.save())
+        subject = (
+            f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"
+        )
+        header = headers.header_of(subject, [], substitutes.wanted({}, []), lists_made=True, files=own_files.save())
         is_long = self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES) or self._links > _MAX_LINKS
         if has_chain and self._cutter.has_base and not is_long:
             self._send_delta(header, changes)
         else:
             self._send_base(header, changes)
-        self.count += 1
 
     def _send_delta(self, header: Header, changes: int) -> None:
         delta = self._stop_and(self._cutter.cut, (), changes)
@@ -210,12 +235,7 @@ class Cuts:
         """Returns what `capture` does, or None in a restored process."""
         hooks = [it for it in process.snapshot_hooks if it not in self._at_rest and not hasattr(it, "needs_rest")]
         before = os.getpid(), time.process_time_ns(), time.thread_time_ns(), signals.save_timers()
-        left, streams = [descriptor for hook in hooks for descriptor in hook.before_snapshot()], standard_streams()
-        options = {
-            "inherit_fds": [it for it in streams if it in left or streams[it] == self._streams.get(it)],
-            "leave_fds": [it for it in (*left, *gauges()) if it not in streams],
-            "leave_mappings": STORE_MAPPINGS,
-        }
+        options = headers.exclusions([descriptor for hook in hooks for descriptor in hook.before_snapshot()])
         outcome = None
         try:
             outcome = capture(*args, gated=(self.gate, changes), **options)
@@ -243,7 +263,7 @@ class Cuts:
             _native.continue_cpu_clocks(process_ns, thread_ns)
             restoring.settle_in(restoring.note_behind_handover(resumed.note), hooks)
             signals.restore_timers(timers)
-            self._streams, self._header = standard_streams(), None
+            self._header = None
             self._requirements = self._cutter.requirements or b""
             _note("restored")
         except BaseException:

@@ -7,6 +7,7 @@ import fcntl
 import os
 import re
 import sys
+from collections.abc import Collection
 from typing import Any
 
 from upwell._process import attached, process
@@ -15,9 +16,11 @@ from upwell._worker.inputs import disks, made
 from upwell._worker.snapshots import substitutes
 from upwell._worker.snapshots.writing import Header
 
-STORE_MAPPINGS = ["/memfd:upwell"]
+_STORE_MAPPINGS = ["/memfd:upwell"]
 _GAUGES = re.compile(r"/proc/(loadavg|\d+/task/\d+/schedstat)")
 """What the session reads for its own sake, and opens again."""
+
+_streams: dict[int, Any] = {}
 
 
 def header_of(
@@ -49,7 +52,7 @@ def _outputs() -> list[str]:
     return [path for path in paths if os.path.isabs(path)]
 
 
-def standard_streams() -> dict[int, Any]:
+def _standard_streams() -> dict[int, Any]:
     streams = {}
     for descriptor in 0, 1, 2:
         with contextlib.suppress(OSError):
@@ -58,10 +61,26 @@ def standard_streams() -> dict[int, Any]:
     return streams
 
 
-def gauges() -> list[int]:
+def _gauges() -> list[int]:
     found = []
     for name in os.listdir("/proc/self/fd"):
         with contextlib.suppress(OSError):
             if _GAUGES.fullmatch(os.readlink(f"/proc/self/fd/{name}")):
                 found.append(int(name))
     return found
+
+
+def note_streams() -> None:
+    """The standard ones are those that a node has just given this process."""
+    global _streams
+    _streams = _standard_streams()
+
+
+def exclusions(left: Collection[int]) -> dict[str, Any]:
+    """The options of a capture that leaves these descriptors, and the engine's own things, to the restored process."""
+    streams = _standard_streams()
+    return {
+        "inherit_fds": [it for it in streams if it in left or streams[it] == _streams.get(it)],
+        "leave_fds": [it for it in (*left, *_gauges()) if it not in streams],
+        "leave_mappings": _STORE_MAPPINGS,
+    }

@@ -17,7 +17,7 @@ from upwell._native import Gate, Performer, Recorder, adopt
 from upwell._process import Package, process
 from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks
-from upwell._worker.snapshots import first_release
+from upwell._worker.snapshots import first_release, headers
 from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header, images_of
 from upwell._worker.templates import NODES_VARIABLES
 
@@ -119,6 +119,7 @@ def note_behind_handover(encoded: bytes) -> _Note:
 
 
 def settle_in(note: _Note, hooks: list[SnapshotHook]) -> None:
+    headers.note_streams()
     os.environ.update(note.variables)
     disks.note_restore(note.put_back)
     own_files.go_on(note.files)

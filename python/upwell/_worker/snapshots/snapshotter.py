@@ -25,7 +25,7 @@ from upwell._worker.inputs import changes, commands, large_files, locations, mad
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, scratch, signals, substitutes
 from upwell._worker.snapshots.cuts import Cuts
-from upwell._worker.snapshots.headers import STORE_MAPPINGS, gauges, header_of, is_task_or_script, standard_streams
+from upwell._worker.snapshots.headers import exclusions, header_of, is_task_or_script, note_streams
 from upwell._worker.snapshots.limits import Limits
 from upwell._worker.snapshots.locked_files import LockedFiles
 from upwell._worker.snapshots.machines import Needs
@@ -78,7 +78,7 @@ class Snapshotter:
         """The last task whose native code has updated a file, and when it may next be saved for that."""
         self._made = 0
         """How many IDs the process had made when its history was last cut."""
-        self._streams = standard_streams()
+        note_streams()
         self.open_files = OpenFiles()
         self.locked_files = LockedFiles()
         self._scratch = scratch.Candidates()
@@ -186,7 +186,8 @@ class Snapshotter:
                     return True
                 if process.actor is None or process.actor.uses_pickles():
                     break
-            return False
+        self.cuts.begin()
+        return False
 
     def _take_if_small(self, max_bytes: int) -> bool:
         """For a task."""
@@ -256,9 +257,11 @@ class Snapshotter:
     def _take_for_noise(self) -> None:
         """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""
         run, actor = thread.run, process.actor
+        if threading.get_ident() != threading.main_thread().ident:
+            return None if self._is_capturing or self.capturer.is_under_way() else self.cuts.begin()
         if run is None or run.deterministic or run.finished or self._is_capturing:
             return
-        if threading.current_thread() is not threading.main_thread() or time.monotonic() < self._noise_waits_until_s:
+        if time.monotonic() < self._noise_waits_until_s:
             return
         if actor and not (hasattr(actor, "settings") and actor.has_images_with_replies()):
             return
@@ -424,7 +427,6 @@ class Snapshotter:
             Noise.note_former_pid(pid)
             restoring.come_back(self._session, self.capturer, outcome, clocks, (run, cursor) if run else None)
             self._scratch.put_back()
-            self._streams = standard_streams()
             self.cuts.begin_again()
             signals.restore_timers(timers)
         elif is_rehearsal:
@@ -465,7 +467,7 @@ class Snapshotter:
 
     def _fork_image(self, left: list[int]) -> tuple[ImageWriter, int, Holdings] | Resumed:
         """`left` are descriptors that hooks will replace."""
-        earlier, streams = self._writing.earlier(), standard_streams()
+        earlier = self._writing.earlier()
         with contextlib.ExitStack() as stack:
             file = _native.memory_file("snapshot")
             stack.callback(os.close, file)
@@ -478,13 +480,11 @@ class Snapshotter:
                     file,
                     earlier=earlier,
                     awaits_reference=not earlier and not self._shares_files_with_writer(),
-                    inherit_fds=[it for it in streams if it in left or streams[it] == self._streams.get(it)],
-                    leave_fds=[it for it in (*left, *holdings.descriptors, *gauges()) if it not in streams],
                     locked_fds=[it.descriptor for it in self.locked_files.files],
                     updated_files=[*self.locked_files.reopened(), *self.open_files.maps],
                     copied_files=self.open_files.removed_maps,
-                    leave_mappings=STORE_MAPPINGS,
                     copy_ranges=holdings.ranges,
+                    **exclusions([*left, *holdings.descriptors]),
                 )
             finally:
                 if not isinstance(outcome, _native.Resumed):

@@ -40,18 +40,18 @@ pub(crate) fn can_keep(ledger: &Ledger, executor: &Executor, worker: SessionId, 
 pub(crate) fn record(
     cx: &mut Context,
     ledger: &mut Ledger,
-    executor: &mut Executor,
+    executor: &Executor,
     worker: SessionId,
     Cut { state, is_base, holds, has_all_holds, begun, .. }: Cut,
     may_keep: bool,
 ) {
     let job = job_on(executor, worker).and_then(|id| ledger.tables().job(id)).filter(|job| !job.is_dead());
     let Some(job) = job else { return cx.reply(worker, Reply::Cut { is_kept: false }) };
-    let place = |step: TaskId| {
-        let attempt = executor.attempt(worker, Some(step)).filter(|attempt| job.is_open(attempt.step.index))?;
-        Some(Begun { index: attempt.step.index, outputs: attempt.outputs })
-    };
-    let begun: Option<Vec<_>> = begun.into_iter().map(place).collect();
+    // One that has no attempt had failed before the process was restored.
+    let attempts = begun.iter().filter_map(|step| executor.attempts.get(step)).filter(|it| it.session == worker);
+    let place =
+        |it: &Attempt| job.is_open(it.step.index).then_some(Begun { index: it.step.index, outputs: it.outputs });
+    let begun: Option<Vec<_>> = attempts.map(place).collect();
     let fits = |begun: &Vec<_>| may_keep && (is_base || job.has_chain()) && (job.actor.is_some() || !begun.is_empty());
     let (id, has_chain, begun) = (job.spec().id, job.has_chain(), begun.filter(fits));
     cx.reply(worker, Reply::Cut { is_kept: begun.is_some() });
@@ -104,12 +104,16 @@ impl Fetched {
 }
 
 /// The actor's process is back. Returns false if one of its calls has been skipped meanwhile, so that it must go.
-pub(super) fn resume_actor(cx: &Context, ledger: &Ledger, executor: &mut Executor, actor: TaskId) -> bool {
+pub(super) fn resume_actor(cx: &mut Context, ledger: &Ledger, executor: &mut Executor, actor: TaskId) -> bool {
     let Some((job, host)) = ledger.tables().job(actor).zip(executor.hosts.get_mut(&actor)) else { return false };
     let Some(chain) = job.current_chain() else { return false };
     host.go_on_from_cut(job);
     for &Begun { index, outputs } in &chain.begun {
-        let (id, step) = (StepId { job: actor, index }, job.step(index).expect("a current chain has only open steps"));
+        let Some((id, step)) = job.step(index).map(|step| (StepId { job: actor, index }, step)) else { continue };
+        if !job.is_open(index) {
+            cx.reply(host.session, Reply::Cancel(step.spec.id));
+            continue;
+        }
         let mut attempt = Attempt::new(ledger, id, host.session, cx.now);
         attempt.go_on_from_cut(outputs, job.yielded(index));
         executor.attempts.insert(step.spec.id, attempt);
