@@ -301,7 +301,7 @@ def test_an_actor_that_always_has_a_call_running_is_checkpointed(tmp_path, kind)
 
 
 def test_a_threaded_actor_whose_replay_comes_out_differently_dies_and_says_so(tmp_path):
-    @remote(max_concurrency=2)
+    @remote(max_concurrency=2, checkpoint="pickle")
     class Racer:
         def __init__(self):
             self.barrier = threading.Barrier(2)

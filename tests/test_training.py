@@ -2,9 +2,13 @@
 
 import copy
 import json
+import os
 import pickle
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +19,7 @@ from benchmarks.training.check import check
 from benchmarks.training.record import Window
 from benchmarks.training.section import reserved_cpus
 from benchmarks.training.trace import Kind, call_id
+from upwell._worker.snapshots.cuts import THREAD_NAME
 
 ROOT = Path(__file__).parent.parent
 # Longer than the job's own patience, so that a stuck run fails with the job's account of what it waited for.
@@ -42,6 +47,25 @@ def test_answers_are_right_and_every_call_is_timed_without_a_fault(declaration):
     assert 0 < result["utilisation"] <= 1
     assert result["task_overhead"]["mean_ms"] is not None and result["actor_overhead"]["mean_ms"] is not None
     assert result["tasks_placed_locally"] is not None
+
+
+def test_no_task_or_actor_of_the_job_takes_a_cut(monkeypatch, tmp_path):
+    def threads_of_job():
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if f"TRAINING_MARK={tmp_path}".encode() in (process / "environ").read_bytes():
+                    yield from ((process.name, it.read_text().strip()) for it in process.glob("task/*/comm"))
+
+    monkeypatch.setenv("TRAINING_MARK", str(tmp_path))
+    seen = set()
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(train, "--kill=other")
+        while not job.done():
+            seen.update(threads_of_job())
+            time.sleep(0.2)
+        job.result()
+    assert len({pid for pid, _ in seen} - {str(os.getpid())}) > 10, "its workers were not found"
+    assert THREAD_NAME not in {name for _, name in seen}
 
 
 # A quiet, fast machine comes close now and then.

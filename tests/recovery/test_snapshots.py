@@ -172,7 +172,7 @@ def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed
 
 
 def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_their_node(idle_testbed):
-    @upwell.remote(num_cpus=0, max_concurrency=2, runtime_env={"env_vars": {"UPWELL_CUTS": "on"}})
+    @upwell.remote(num_cpus=0, max_concurrency=2)
     class Racer:
         def __init__(self):
             self.readings = []

@@ -1,7 +1,6 @@
-# Bug L6: open, now and then.
-# Symptom: "got ActorDiedError, expected"
-"""As `hogwild_server_dies.py`, but it is the threads of an executor that add to the array. Its replay races
-differently, and it is dead for good. It should come back with its 12 rounds."""
+# Bug L6: fixed.
+"""As `hogwild_server_dies.py`, but it is the threads of an executor that add to the array. Its replay raced
+differently, and it was dead for good. It should come back with its 12 rounds."""
 
 from _tools import *
 

@@ -1,7 +1,6 @@
-# Bug K12: open.
-# Symptom: "got [None, 'xxxxx"
-"""Each call of an actor with threads has a library lock a file, add a row and close it. After a death its calls are
-replayed, and add their rows again. Each should be there once."""
+# Bug K12: fixed.
+"""Each call of an actor with threads has a library lock a file, add a row and close it. After a death its calls were
+replayed, and added their rows again. Each should be there once."""
 
 import ctypes
 import fcntl

@@ -1,6 +1,5 @@
-# Bug G159: open.
-# Symptom: "one of its threads made a different call"
-"""A plain actor's method returns while calls of its `Executor` wait for a place. The actor dies in its replay."""
+# Bug G159: fixed.
+"""A plain actor's method returns while calls of its `Executor` wait for a place. The actor died in its replay."""
 
 from _tools import *
 

@@ -1,6 +1,5 @@
-# Bug F11: open.
-# Symptom: "lines: got [4, ['0', '0', '1', '1'"
-"""An async actor's calls each run a command by asyncio, which adds a line to a table. Its replay runs them all again.
+# Bug F11: fixed.
+"""An async actor's calls each run a command by asyncio, which adds a line to a table. Its replay ran them all again.
 Right: the table has a line for each."""
 
 from harness import *

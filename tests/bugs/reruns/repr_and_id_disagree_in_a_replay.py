@@ -1,6 +1,5 @@
-# Bug R281: open.
-# Symptom: "got False, expected"
-"""An actor with a thread takes the address out of a default `repr`, by `id`. In its replay the two differ, and so does
+# Bug R281: fixed.
+"""An actor with a thread takes the address out of a default `repr`, by `id`. In its replay the two differed, and so did
 its state."""
 
 import threading

@@ -1,7 +1,6 @@
-# Bug R65: open, now and then.
-# Symptom: "got ActorDiedError"
-"""As `threads_loop_mixes_locks_and_puts.py`, but its coroutines use an executor. A replay comes to a `put` where it
-had come to a lock, and the actor is dead for good. It should go on."""
+# Bug R65: fixed.
+"""As `threads_loop_mixes_locks_and_puts.py`, but its coroutines use an executor. A replay came to a `put` where it
+had come to a lock, and the actor was dead for good. It should go on."""
 
 import asyncio
 import random

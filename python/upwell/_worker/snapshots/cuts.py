@@ -13,6 +13,7 @@ import functools
 import mmap
 import os
 import pickle
+import posix
 import signal
 import sys
 import time
@@ -34,9 +35,8 @@ if TYPE_CHECKING:
     from upwell._native import Run, Session
     from upwell._process import Attachment, SnapshotHook
 
-IS_ON = os.environ.get("UPWELL_CUTS") != "off"
-"""Cuts recover actors whose threads race. They are off while each is a whole image, which takes about 100 ms. Turn them
-on once there are deltas. See `journal/state-with-outputs.md`."""
+THREAD_NAME = "upwell-cuts"
+"""As the kernel shows it. Only a process that has had to take cuts has this thread."""
 
 _REST_RATIO, _MAX_RUN_S = 2, 0.25
 """Between two cuts, steps may run for so many times as long as one takes, within a limit."""
@@ -83,7 +83,7 @@ class Cuts:
 
     def begin(self) -> None:
         """From now on the outputs of this process's job wait for cuts, if it may have any."""
-        if self._attachment is None and IS_ON and self._is_allowed() and not self._session.runs_ahead:
+        if self._attachment is None and self._is_allowed() and not self._session.runs_ahead:
             self._attachment = attached()
             self.ident = self.ident or _thread.start_new_thread(self._serve, ())
             self.gate.arm()
@@ -131,6 +131,7 @@ class Cuts:
         Performer(self._session).act_for(NO_STEP)
         failures = 0
         with unrecorded(), contextlib.suppress(SessionLost):
+            _name_thread()
             while True:
                 has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S))
                 with self._lock:
@@ -140,7 +141,6 @@ class Cuts:
                 if refusal and failures <= _RETRIES and not isinstance(refusal, _LeftToHistory):
                     time.sleep(_LEAST_REST_S * failures)
                 elif refusal:
-                    _note("opened")
                     self.gate.open()
                     cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
                     time.sleep(min(cost_s / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
@@ -154,7 +154,6 @@ class Cuts:
         except SessionLost:
             raise
         except Exception as reason:
-            _note(f"refused {reason!r}")
             self.gate.give_up()
             return reason.with_traceback(None)
         finally:
@@ -195,7 +194,6 @@ class Cuts:
         except Exception:
             self._cutter.end()  # The next would rest on this one.
             raise
-        _note(f"delta {delta.size} {delta.pause_s:.4f}")
 
     def _send_base(self, header: Header, changes: int) -> None:
         if not memory.has_room_for_image(0):
@@ -218,7 +216,6 @@ class Cuts:
             self._send(header, [image] if reference or not ref else [], [ref] if ref else [], is_base=True)
         self._cutter.begin([written.index, *([reference.contents] if reference else [])])
         _native.keep_spare_libraries(written.requirements)
-        _note("base")
 
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
         made.sync(made.unsynced())  # No replay will make them again.
@@ -265,7 +262,6 @@ class Cuts:
             signals.restore_timers(timers)
             self._header = None
             self._requirements = self._cutter.requirements or b""
-            _note("restored")
         except BaseException:
             traceback.print_exc(file=sys.__stderr__)
             os._exit(1)
@@ -274,13 +270,10 @@ class Cuts:
 _FAULTS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.SIGABRT, signal.SIGTRAP, signal.SIGSYS}
 
 
-def _note(text: str) -> None:
-    if path := os.environ.get("UPWELL_CUT_LOG"):
-        import posix
-
-        log = posix.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
-        posix.write(log, f"{time.time():.3f} {text}\n".encode())
-        posix.close(log)
+def _name_thread() -> None:
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        stack.callback(os.close, name := posix.open("/proc/thread-self/comm", os.O_WRONLY))
+        posix.write(name, THREAD_NAME.encode())
 
 
 def _is_any_thread_in_change() -> bool:

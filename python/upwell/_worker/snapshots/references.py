@@ -99,7 +99,6 @@ class ChainBases:
         def run() -> None:
             try:
                 _native.Performer(self._session).act_for(NO_STEP)
-                _native.Gate(self._session).exempt_thread()
                 with unrecorded(), contextlib.suppress(_native.SessionLost, RayError):
                     outcome.append(work())
             finally:
