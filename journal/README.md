@@ -29,7 +29,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [What a checkpoint holds](actor-checkpoints.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
-[images of a whole process](process-images.md) · [deltas of one](cuts.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
+[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [deltas of one](cuts.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
 
 **Scheduling.** [When a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
@@ -172,7 +172,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G155](bugs/G155-joblib-in-a-replay.md): an actor that had used joblib with Upwell's backend died in its replay.
 - [G156](bugs/G156-equal-functions-share.md): functions that were defined apart shared what they had captured.
 - [G157](bugs/G157-get-if-exists-too-late.md): `get_if_exists` returned an actor that was ending.
-- [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again. **Still open, in whole or in part.**
+- [G159](bugs/G159-executor-repeats-calls.md): an `Executor`'s waiting calls were made again.
 - [G171](bugs/G171-retried-generator-mixes-runs.md): a generator's retry gave some items twice, and others never.
 - [G172](bugs/G172-options-keep-the-callers-dict.md): `options()` kept its caller's dict.
 - [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read.
@@ -233,7 +233,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
 - [L4](bugs/L4-kept-child-hid-an-error.md): a child that ran inside its parent blocked a `get` that should have raised.
 - [L5](bugs/L5-skipped-checkpoint.md): a checkpoint was skipped on a short disk, and one death then killed the actor.
-- [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good. **Still open, in whole or in part.**
+- [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good.
 - [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore. **Still open, in whole or in part.**
 - [L70](bugs/L70-executors-loops-given-early-turns.md): a threaded actor whose executor's jobs ran their own loops hung in its replay.
 - [M1](bugs/M1-small-values.md): small values that are put kill nodes. **Still open, in whole or in part.**
@@ -298,7 +298,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R24](bugs/R24-slow-search-for-a-preemption.md): a loop of plain Python took 200 times as long in a replay.
 - [R40](bugs/R40-other-pythons.md): what was right on Python 3.11 was wrong on others.
 - [R50](bugs/R50-call-site-differs-between-workers.md): a re-run applied its calls twice if only one of its workers had ever mapped a file.
-- [R65](bugs/R65-calls-hand-work-to-a-threads-loop.md): an actor whose calls handed work to a thread's event loop died in its replay. **Still open, in whole or in part.**
+- [R65](bugs/R65-calls-hand-work-to-a-threads-loop.md): an actor whose calls handed work to a thread's event loop died in its replay.
 - [R70](bugs/R70-many-wake-ups-at-once.md): a task whose own loop had thousands of coroutines took minutes, with no failure.
 - [R71](bugs/R71-timed-out-read-loses-its-item.md): a read that had timed out took an item in its replay, and dropped it. **Still open, in whole or in part.**
 - [R72](bugs/R72-re-entrant-loop-hangs.md): a replay hung once its loop had been made re-entrant.
@@ -317,7 +317,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R111](bugs/R111-method-that-locks-ran-without-turns.md): a threaded actor died in its replay because its method took a lock.
 - [R112](bugs/R112-moved-caller-waits-for-its-open-call.md): a caller that had moved could not call an actor at which its last call was still open.
 - [R113](bugs/R113-thread-given-another-error.md): an actor's thread was given another ref's error in its replay.
-- [R114](bugs/R114-overlapping-call-uses-up-its-retries.md): an actor died for good when an overlapping call used up its retries. **Still open, in whole or in part.**
+- [R114](bugs/R114-overlapping-call-uses-up-its-retries.md): an actor died for good when an overlapping call used up its retries.
 - [R115](bugs/R115-cancelled-call-that-a-thread-acted-on.md): a plain actor's replay left out a cancelled call on which its thread had acted.
 - [R116](bugs/R116-finalizer-calls-in-another-method.md): an actor died in its replay because a finalizer's call fell in another method. **Still open, in whole or in part.**
 - [R130](bugs/R130-alarm-was-not-replayed.md): an actor whose time limit had been reached died in its replay.
@@ -335,7 +335,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
 - [R277](bugs/R277-replay-waits-for-a-callback.md): a replay waited 30 s for a thread's callback, in each run of a loop.
 - [R278](bugs/R278-finalizer-slowed-every-call.md): one finalizer's call made every later call of its actor wait for a checkpoint. **Still open, in whole or in part.**
-- [R281](bugs/R281-repr-and-id-disagree.md): a default `repr` and `id` disagree in a replay. **Still open, in whole or in part.**
+- [R281](bugs/R281-repr-and-id-disagree.md): a default `repr` and `id` disagree in a replay.
 - [R282](bugs/R282-calls-wait-for-a-busy-loop.md): an actor's calls are slow while a coroutine computes on its thread's loop. **Still open, in whole or in part.**
 - [R283](bugs/R283-cancelled-task-committed-after-its-rollback.md): a cancelled task that had rolled back went on to commit.
 - [R284](bugs/R284-killed-call-was-cancelled-in-its-replay.md): a killed call that was cancelled in its replay harmed its actor.
@@ -345,6 +345,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R313](bugs/R313-draw-after-joblib.md): a task's draw after joblib's work differed in its replay.
 - [R352](bugs/R352-joblib-moved-a-seeded-generator.md): a replay moved a generator that another thread had seeded during joblib's work.
 - [R354](bugs/R354-pause-with-an-empty-handler.md): an actor that an empty handler had woken from `signal.pause()` hung in its replay.
+- [R540](bugs/R540-no-cut-can-be-had.md): an actor that can have no cut is replayed. **Still open, in whole or in part.**
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.

@@ -14,5 +14,5 @@ The answers of `ready` are recorded.
 
 **Cost.** A record for each call. Not measured.
 
-**Still open.** A plain actor may die in its replay if a method returns while calls wait for a place (`executor_leaves_calls_waiting.py`). Use `with` inside the method, or wait for the results.
+**Later.** A plain actor still died in its replay if a method returned while calls waited for a place (`executor_leaves_calls_waiting.py`). From then on it now has [cuts](../state-with-outputs.md), unless [no cut can be had](R540-no-cut-can-be-had.md).
 To have an actor take turns once it uses an executor outside `with` was tried, and saved such an actor, unless it had entered the executor by an `ExitStack`, as a tester of recent fixes found. It was undone, since [other actors died of it](G331-executor-hides-noise.md).

@@ -57,7 +57,7 @@ An unanswered call's writes are still made twice in these cases.
 - The constructor had not ended: `first_writes_to_a_locked_file_are_undone.py`.
 - The file is closed by each call and this was one of the first two that wrote to it.
 
-An actor with threads writes again, or dies in its replay, if it has a large or shared file, opens one in a method and dies within seconds, or opens and closes it in each call: `threaded_actor_reopens_a_locked_file.py`.
+An actor with threads now has [cuts](../state-with-outputs.md). If [no cut can be had](R540-no-cut-can-be-had.md), it writes again, or dies in its replay, if it has a large or shared file, opens one in a method and dies within seconds, or opens and closes it in each call: `threaded_actor_reopens_a_locked_file.py`.
 To put a shared file back would undo answered calls for as long as the replay took, while others can read and write it. With the undo log that program still had seven rows for four.
 
 A frozen process keeps its lock, so its successor waits, with a warning, until it wakes or ends.

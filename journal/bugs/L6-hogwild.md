@@ -23,9 +23,9 @@ Whether it did depended on the array's size and the machine's load. It now asks 
 **Cost.** An actor's threaded calls no longer compute side by side. In `python -m benchmarks.overlap`, four threads with NumPy on 200,000 numbers fell from 790 calls a second to 360, and
 on 20,000 they lost nothing. Each figure is of one run on a busy machine. An executor's threads, and an actor with `recovery="restart"`, still use all of their cores.
 
-## Still open
+## Executors
 
-The threads of an executor still race (`hogwild_executor_dies.py`). The same rule cured that, and was left out: it cost two thirds of their rate, and an async actor's loop would wait for the very work that it had sent away.
+They were cured by [cuts](../state-with-outputs.md), unless [no cut can be had](R540-no-cut-can-be-had.md). Before that their threads still raced (`hogwild_executor_dies.py`). The same rule cured that, and was left out: it cost two thirds of their rate, and an async actor's loop would wait for the very work that it had sent away.
 Calls race too if one library call lasts over a second. Others must be let in by then, and a race cannot be recorded. Take a lock.
 
 The rule for executors also breaks programs that meet no failure. While four threads hashed, an async actor's `wait_for` of 0.1 s of sleeps missed its timeout of one second, and so did a plain actor's quick `status` call.

@@ -27,7 +27,9 @@ A replay that comes to other rounds, as when its code polls something that is no
 
 **Cost.** A turn for each round, for at most 100,000 rounds. Not measured.
 
-## Still open
+## Once rounds are not recorded
+
+Such an actor now has [cuts](../state-with-outputs.md). The rest applies only if [no cut can be had](R540-no-cut-can-be-had.md).
 
 Once its rounds are no longer recorded, a reply that shows their order, or coroutines that mix locks and `put`, can still end the actor: `tests/bugs/reruns/threads_loop_with_an_executor_mixes_locks_and_puts.py`.
 A library takes other rounds in a replay, where its answers are at hand. While even its first round was held to the record, 7 of 12 actors that used httpx died, and none had before. To record an executor's work there has not been tried.

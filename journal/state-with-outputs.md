@@ -1,0 +1,44 @@
+# State goes with the output
+
+A replay of racing threads is exact only if every race was recorded, and many are not. So such a job sends a *cut* of its process with each batch of its outputs,
+and nothing that was shown is run again.
+
+## How
+
+- The session's *gate* (`session/src/gate.rs`) holds back replies, calls, items and leave to change the outside. A thread of the worker's stops the others wherever
+  they are, and takes a cut: an image at first, and then the pages that have changed.
+- The cut and the outputs that it covers are **one entry** of the log. So a restored process keeps the IDs that it had proposed, and only asks its open questions again.
+- A chain gets a new base once it is larger than the old one and 16 MB, or has 4,000 links.
+- The chain lies *over* the history, which is logged as ever. It is used if every output since its base has had a cut. Otherwise the job is replayed.
+- A call may have been doomed before the cut. So a second crash by its own doing, with no progress between, drops the chain, and the replay leaves that call out.
+  A call that a kill from outside leaves without retries fails, but is restored and then cancelled, so what others have seen of it stays.
+
+Actors that take turns have cuts. So do plain actors that reply while callbacks of futures are pending, and any job whose noise comes from another thread or whose image was
+declined. Other plain actors and tasks, which are all that the main job has, take none, and a test asserts that.
+
+## What it costs
+
+One run each, on three nodes of a machine with a load of 95, so only the ratios mean much.
+
+| | Turns alone | With cuts |
+|---|---|---|
+| An async actor's empty call | 2.6 ms | 11.8 ms |
+| The same in a batch | 5,400 a second | 5,800 |
+| A threaded actor's empty call | 2.9 ms | 12.4 ms |
+| The same in a batch | 7,400 a second | 2,600 |
+| Twenty products of matrices | 32 ms | 63 ms |
+
+A delta of such an actor has about 17 kB.
+
+## Wrong guesses
+
+- **That a refused cut should hold its output back.** Actors that keep a child or a connection would hang, and most of them replay well. After eight tries the outputs go, and the
+  chain is not used until a cut succeeds. That leaves [R540](bugs/R540-no-cut-can-be-had.md), and it is why turns cannot be deleted yet.
+- **That holding the interpreter is enough.** PyO3 lets go of it to make an exception or intern a string. A thread then waited for the session, which the cut had locked, while it held the interpreter.
+- **That cuts can follow each other at once.** A busy actor then got nothing done. Its steps now run for twice as long as a cut has taken.
+- **That a base is small.** Bases filled a small disk that had room for the history. One now needs three times its size and 256 MB to spare.
+- **That cuts are needed only once calls overlap.** An async actor's commands, and a threaded actor's locked files, went wrong in a replay with one call at a time.
+
+## Tests
+
+`tests/recovery/test_cuts.py` kills workers and nodes at random under a racing actor. The simulator's `--cuts` has workers go on from cuts, under its usual oracle.
