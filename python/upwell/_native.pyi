@@ -511,6 +511,14 @@ class Noise:
         """For a new worker's main thread. It does nothing unless the template was prepared."""
 
     @staticmethod
+    def trace(descriptor: int, signal: int, /) -> None:
+        """Each thing that the net notes is written there, and its thread is sent the signal."""
+
+    @staticmethod
+    def set_loading(is_loading: bool, /) -> bool:
+        """The net notes nothing that this thread does while it loads a module. Returns whether it was before."""
+
+    @staticmethod
     def has_net() -> bool: ...
     @staticmethod
     def count() -> int:

@@ -3,6 +3,8 @@ import subprocess
 
 import pytest
 
+from recovery.conftest import folder, idle_testbed, testbed  # noqa: F401
+
 
 @pytest.fixture(scope="session")
 def library(tmp_path_factory):
@@ -11,3 +13,8 @@ def library(tmp_path_factory):
     source = pathlib.Path(__file__).with_name("native.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-fexceptions", "-O1", "-Wl,-z,now", source, "-o", path], check=True)
     return str(path)
+
+
+@pytest.fixture(autouse=True)
+def _with_net(monkeypatch):
+    monkeypatch.setenv("UPWELL_NET", "1")

@@ -6,6 +6,7 @@
 #include <signal.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <time.h>
 #include <ucontext.h>
 #include <unistd.h>
@@ -131,4 +132,35 @@ int calls_from_tiny_stack(void) {
 int sets_smallest_signal_stack(void) {
     static char for_signals[4096];
     return sigaltstack(&(stack_t){.ss_sp = for_signals, .ss_size = sizeof for_signals}, 0);
+}
+
+long read_clock(int clock) {
+    struct timespec now;
+    clock_gettime(clock, &now);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+long mix_all_clocks(void) {
+    struct timeval now;
+    gettimeofday(&now, 0);
+    unsigned long mixed = now.tv_usec ^ time(0) ^ clock();
+    for (int clock = CLOCK_REALTIME; clock <= CLOCK_BOOTTIME; clock++) mixed = mixed * 31 + read_clock(clock);
+    return mixed;
+}
+
+long count_for(long ns) {
+    long count = 0;
+    for (long end = read_clock(CLOCK_MONOTONIC) + ns; read_clock(CLOCK_MONOTONIC) < end;) count++;
+    return count;
+}
+
+// Returns whether the wait has lasted, by a counter that nothing records, and that ticks about once a nanosecond or more.
+long waits_until_deadline(int clock, long ns) {
+    long end = read_clock(clock) + ns;
+    struct timespec deadline = {end / 1000000000, end % 1000000000};
+    sem_t never;
+    sem_init(&never, 0, 0);
+    long began = __builtin_ia32_rdtsc();
+    while (sem_clockwait(&never, clock, &deadline) && errno == EINTR) {}
+    return __builtin_ia32_rdtsc() - began > ns / 2;
 }

@@ -10,6 +10,7 @@ use crate::Syscall;
 
 pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
 pub(crate) static BEFORE_OUTSIDE_CHANGE: OnceLock<fn()> = OnceLock::new();
+pub(crate) static CLOCK_RECORDER: OnceLock<fn(Reading) -> i64> = OnceLock::new();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -41,4 +42,20 @@ pub fn set_observer(observer: &'static dyn Observer) {
 /// It is called ahead of each call that is about to be noted, if another process might notice that.
 pub fn set_before_outside_change(hook: fn()) {
     BEFORE_OUTSIDE_CHANGE.get_or_init(|| hook);
+}
+
+/// Native code has read a clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// Stands for the clock and the place in the code. It is the same in every process.
+    pub site: u64,
+    pub now_ns: i64,
+    /// The last reading of any clock, by any thread, had this site too.
+    pub is_in_a_row: bool,
+}
+
+/// It gives the time that the code is to be told. Unlike the other hooks it is an ordinary call, on the thread's own
+/// stack, and never from a signal's handler or from the engine's own code.
+pub fn set_clock_recorder(recorder: fn(Reading) -> i64) {
+    CLOCK_RECORDER.get_or_init(|| recorder);
 }

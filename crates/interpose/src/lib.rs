@@ -8,6 +8,8 @@
 //! - The table says that it is [harmless](Effect::Harmless).
 //! - It uses what is installed, a pipe that never left the process, or the standard streams.
 //! - The [`Observer`] accounts for it.
+//!
+//! Clocks are read with no system call. Native code's readings are [recorded](set_clock_recorder) instead.
 
 mod hooks;
 #[cfg_attr(all(target_arch = "x86_64", target_env = "gnu"), path = "x86_64/mod.rs")]
@@ -17,9 +19,11 @@ mod report;
 
 use std::ffi::c_long;
 
-pub use self::hooks::{Observer, Verdict, set_before_outside_change, set_observer};
-pub use self::platform::{arm, disarm, exempt, is_claimed, is_up, obstacle, prepare, read_memory, set_claimed, start};
-pub use self::report::{Cause, cause, count, note, take};
+pub use self::hooks::{Observer, Reading, Verdict, set_before_outside_change, set_clock_recorder, set_observer};
+pub use self::platform::{
+    arm, disarm, exempt, is_claimed, is_up, obstacle, prepare, read_memory, set_claimed, set_loading, start,
+};
+pub use self::report::{Cause, cause, count, note, set_listener, take};
 
 /// A system call that has been caught.
 #[derive(Clone, Copy, Debug)]

@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, c_long, c_void};
 use std::fmt;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use crate::{Syscall, read_memory};
@@ -18,11 +19,17 @@ pub(crate) static IS_NOTED: AtomicBool = AtomicBool::new(false);
 pub(crate) static RUNNING_THREADS: AtomicU32 = AtomicU32::new(0);
 /// Some thread's calls cannot be caught, so nothing is known from now on.
 pub(crate) static HAS_ESCAPED: AtomicBool = AtomicBool::new(false);
+static LISTENER: OnceLock<fn(Cause)> = OnceLock::new();
 static COUNT: AtomicU64 = AtomicU64::new(0);
 static HAS_FIRST: AtomicBool = AtomicBool::new(false);
 static FIRST_NUMBER: AtomicI64 = AtomicI64::new(NO_CALL);
 /// Its caller, and the top of its stack.
 static FIRST_PLACES: [AtomicUsize; STACK_WORDS] = [const { AtomicUsize::new(0) }; STACK_WORDS];
+
+/// For diagnostics. It hears of each thing as that is noted, in a signal's handler, with little room on the stack.
+pub fn set_listener(listener: fn(Cause)) {
+    LISTENER.get_or_init(|| listener);
+}
 
 /// For a call that turns out to be one that no replay would repeat.
 pub fn note(call: &Syscall) {
@@ -31,6 +38,7 @@ pub fn note(call: &Syscall) {
 
 pub(crate) fn note_at(number: c_long, caller: usize, stack: usize) {
     COUNT.fetch_add(1, SeqCst);
+    LISTENER.get().inspect(|listener| crate::exempt(|| listener(Cause { number, library: None })));
     if !HAS_FIRST.swap(true, SeqCst) {
         FIRST_NUMBER.store(number, SeqCst);
         FIRST_PLACES[0].store(caller, SeqCst);

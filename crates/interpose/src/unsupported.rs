@@ -42,6 +42,10 @@ pub fn set_claimed(is_claimed: bool) -> bool {
     IS_CLAIMED.replace(is_claimed)
 }
 
+pub fn set_loading(_is_loading: bool) -> bool {
+    false
+}
+
 pub fn read_memory(_address: usize, _out: &mut [u8]) -> usize {
     0
 }

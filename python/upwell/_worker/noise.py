@@ -6,12 +6,15 @@ The process is saved before anybody is shown what may rest on it.
 from __future__ import annotations
 
 import contextlib
+import faulthandler
 import gc
 import os
+import signal
 import sys
 from importlib.machinery import ExtensionFileLoader
 from typing import TYPE_CHECKING, Any
 
+from upwell._descriptors import out_of_the_way
 from upwell._native import Noise
 from upwell._process import process
 from upwell._recording import recall, record, site_of
@@ -28,6 +31,7 @@ _IN_TLS = {
     "ssl:SSLObject": "do_handshake",
 }
 """What is said over a connection does not depend on its keys."""
+_TRACE_SIGNAL = signal.SIGRTMIN + 11
 _NET = os.environ.get("UPWELL_NET", "0")
 """With "1", what the net notes is noise. With "watch" it is only counted. See `crates/python/src/noise/net.rs`."""
 
@@ -46,6 +50,11 @@ def install() -> None:
 
 def begin() -> None:
     """For a new worker."""
+    if folder := os.environ.get("UPWELL_TRACE_NOISE"):
+        with out_of_the_way():
+            trace = os.open(os.path.join(folder, str(os.getpid())), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        faulthandler.register(_TRACE_SIGNAL, trace, all_threads=False)
+        Noise.trace(trace, _TRACE_SIGNAL)
     Noise.start_net(_NET == "1")
 
 

@@ -21,7 +21,11 @@ pub struct Pace {
 
 impl Pace {
     pub fn may_estimate(&self) -> bool {
-        self.reads >= TRUE_READS
+        self.has_read(TRUE_READS)
+    }
+
+    pub fn has_read(&self, count: u32) -> bool {
+        self.reads >= count
     }
 
     /// Whether the next estimate would do for this time.

@@ -224,6 +224,15 @@ impl<'a> Recorder<'a> {
         self.with_inputs(read).unwrap_or_else(|| clock.now_ns())
     }
 
+    /// For one that native code has read as `now_ns`. See [`Tape::read_clock`] for the last argument.
+    pub fn read_native_clock(self, site: Site, now_ns: i64, is_in_a_row: bool) -> i64 {
+        LATEST_READER.store(0, Relaxed);
+        if OWN_TAPE.try_with(|_| ()).is_err() {
+            return now_ns; // The thread is ending.
+        }
+        self.with_tape(site, |tape, key| tape.read_native_clock(key, now_ns, is_in_a_row)).unwrap_or(now_ns)
+    }
+
     /// The answer that was recorded, or else this one.
     pub fn decide(self, site: Site, present: bool) -> bool {
         let decide = |tape: &mut Tape, key| {

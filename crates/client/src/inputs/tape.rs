@@ -37,6 +37,12 @@ const GAP: Key = (0, Site(1));
 /// Has an entry for each time that the tape was saved ahead of a change to the outside world.
 const SAVES: Key = (0, Site(2));
 
+/// The branch of all that native code reads from clocks. An allocator reads them as it pleases, so what is left of these
+/// tracks says nothing about how far a replay has come.
+const NATIVE: u64 = u64::MAX;
+/// So many of a step's native readings at one place are always true. All of C++ reads its clocks at the same place.
+const TRUE_NATIVE_READS: u32 = 1 << 16;
+
 #[derive(Serialize, Deserialize)]
 pub struct Chunk {
     key: Key,
@@ -178,32 +184,44 @@ impl Tape {
 
     /// While the step `lags` behind its earlier attempts, the present would be later than times that it has yet to be shown.
     /// A reading may be estimated only if it `is_in_a_row` with the last at this key, with none by anybody else between.
-    pub fn read_clock(&mut self, key @ (branch, site): Key, clock: Clock, lags: bool, is_in_a_row: bool) -> i64 {
+    pub fn read_clock(&mut self, key: Key, clock: Clock, lags: bool, is_in_a_row: bool) -> i64 {
         let shown = self.shown.get(clock as usize).copied().flatten().filter(|_| lags);
         let now_ns = shown.map_or_else(|| clock.now_ns(), |(time_ns, at)| time_ns + at.elapsed().as_nanos() as i64);
-        let (mut pace, estimates) = (self.paces.get(&key).copied().unwrap_or_default(), (branch, Site(!site.0)));
-        let was_estimated = pace.may_estimate().then(|| self.recall(estimates, Track::recall_flag)).flatten();
-        let is_estimated = was_estimated.unwrap_or(pace.may_estimate() && is_in_a_row && pace.is_near(now_ns));
-        if pace.may_estimate() && was_estimated.is_none() {
+        let (time_ns, is_replayed) = self.read_paced(key, now_ns, Pace::may_estimate, is_in_a_row);
+        if is_replayed {
+            self.shown.get_mut(clock as usize).into_iter().for_each(|shown| *shown = Some((time_ns, Instant::now())));
+            clock.pass(time_ns);
+        } else if matches!(clock, Clock::Wall | Clock::Monotonic) && !std::mem::replace(&mut self.is_anchored, true) {
+            let anchor = codec::encode(&Anchor::now());
+            self.record(ANCHORS, |track| track.record_bytes(&anchor));
+        }
+        time_ns
+    }
+
+    /// As [`Tape::read_clock`], for one that native code has read as `now_ns`.
+    pub fn read_native_clock(&mut self, (branch, site): Key, now_ns: i64, is_in_a_row: bool) -> i64 {
+        let key = (NATIVE, Site(site.0 ^ branch));
+        self.read_paced(key, now_ns, |pace| pace.has_read(TRUE_NATIVE_READS), is_in_a_row).0
+    }
+
+    /// Also says whether the reading is an earlier attempt's.
+    fn read_paced(&mut self, key: Key, now_ns: i64, may_estimate: fn(&Pace) -> bool, is_in_a_row: bool) -> (i64, bool) {
+        let (mut pace, estimates) = (self.paces.get(&key).copied().unwrap_or_default(), (key.0, Site(!key.1.0)));
+        let was_estimated = may_estimate(&pace).then(|| self.recall(estimates, Track::recall_flag)).flatten();
+        let is_estimated = was_estimated.unwrap_or(may_estimate(&pace) && is_in_a_row && pace.is_near(now_ns));
+        if may_estimate(&pace) && was_estimated.is_none() {
             self.record(estimates, |track| track.record_flag(is_estimated));
         }
         let past_ns = if is_estimated { None } else { self.recall(key, Track::recall_number) };
         let time_ns = if is_estimated { pace.estimate() } else { past_ns.unwrap_or(now_ns) };
-        if past_ns.is_some() || was_estimated == Some(true) {
-            self.shown.get_mut(clock as usize).into_iter().for_each(|shown| *shown = Some((time_ns, Instant::now())));
-            clock.pass(time_ns);
-        } else if !is_estimated {
-            if matches!(clock, Clock::Wall | Clock::Monotonic) && !std::mem::replace(&mut self.is_anchored, true) {
-                let anchor = codec::encode(&Anchor::now());
-                self.record(ANCHORS, |track| track.record_bytes(&anchor));
-            }
-            self.record(key, |track| track.record_number(time_ns));
-        }
         if !is_estimated {
+            if past_ns.is_none() {
+                self.record(key, |track| track.record_number(time_ns));
+            }
             pace.correct(time_ns);
         }
         self.paces.insert(key, pace);
-        time_ns
+        (time_ns, past_ns.is_some() || was_estimated == Some(true))
     }
 
     /// The marks of saves are never read, so they do not count.
@@ -212,7 +230,7 @@ impl Tape {
     }
 
     pub fn has_unread(&self) -> bool {
-        self.unread.keys().any(|branch| self.is_replaying(*branch))
+        self.unread.keys().any(|branch| *branch != NATIVE && self.is_replaying(*branch))
     }
 
     /// What has not been replayed by now never will be, by this attempt or a later one.

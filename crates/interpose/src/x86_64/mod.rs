@@ -1,5 +1,7 @@
 //! The net for x86-64 with glibc.
 
+mod clocks;
+mod deadlines;
 mod descriptors;
 mod engine;
 mod libraries;
@@ -12,6 +14,7 @@ mod table;
 mod thread;
 mod threads;
 mod trap;
+mod vdso;
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -32,6 +35,8 @@ pub fn obstacle() -> Option<&'static str> {
 ///
 /// `interpreter` is any address in the code whose threads the engine follows by other means. `installed` are folders
 /// that every attempt finds the same, beyond the system's own.
+///
+/// If it fails only for the vDSO, which a kernel may have sealed, calls can be caught all the same.
 pub fn prepare(interpreter: usize, installed: &[&[u8]]) -> io::Result<()> {
     if let Some(obstacle) = obstacle() {
         return Err(io::Error::new(io::ErrorKind::Unsupported, obstacle));
@@ -43,7 +48,7 @@ pub fn prepare(interpreter: usize, installed: &[&[u8]]) -> io::Result<()> {
     // SAFETY: the handler makes only system calls.
     unsafe { libc::pthread_atfork(None, None, Some(leave_in_child)) };
     IS_PREPARED.store(true, SeqCst);
-    Ok(())
+    clocks::divert()
 }
 
 /// Catches the calls of this thread and of all that it starts, if the process has been prepared.
@@ -84,6 +89,12 @@ pub fn is_claimed() -> bool {
 /// While a thread is claimed, none of its calls is noted. Returns whether it was before.
 pub fn set_claimed(is_claimed: bool) -> bool {
     Thread::current().is_claimed.replace(is_claimed)
+}
+
+/// What a thread does while it loads a module is taken to be part of the module, so it is neither noted nor recorded.
+/// Returns whether it was loading one before.
+pub fn set_loading(is_loading: bool) -> bool {
+    Thread::current().is_loading.replace(is_loading)
 }
 
 /// The kernel catches no call of a child, so it is left with the signal actions that the program has set.

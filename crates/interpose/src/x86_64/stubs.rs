@@ -8,6 +8,7 @@ use std::io;
 use std::mem::offset_of;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use super::deadlines::Times;
 use super::libraries;
 use super::sys::{self, PAGE_BYTES, call};
 use super::thread::{self, Thread};
@@ -24,11 +25,14 @@ const SITE_STUB_BYTES: usize = 16;
 pub type Duties = usize;
 /// It is noted again as it returns, since the flag may have been taken while it waited.
 pub const NOTE: Duties = 1;
-/// These two each need a further trap, once it has returned.
+/// These need a further trap, once it has returned.
 pub const OBSERVE: Duties = 2;
 pub const WAKE: Duties = 4;
-/// No kernel has a call of this number.
-pub const AFTER_CALL: i64 = 0x3fff_0000;
+/// This needs one ahead of it too, since only the stub's frame has room for another deadline.
+pub const CORRECT: Duties = 8;
+/// No kernel has calls of these numbers.
+pub const BEFORE_CALL: i64 = 0x3fff_0000;
+const AFTER_CALL: i64 = BEFORE_CALL + 1;
 
 /// What a stub keeps on the thread's stack.
 #[repr(C)]
@@ -38,6 +42,9 @@ pub struct Frame {
     pub duties: Duties,
     pub number: i64,
     pub result: i64,
+    pub deadline: Times,
+    /// Which register points to that, and what it had before.
+    pub replaced: Option<(usize, i64)>,
 }
 
 /// A call that lies outside the engine's code, and so is caught. By this a stub gets back into the handler.
@@ -61,6 +68,9 @@ global_asm!(
     "  pushfq; .cfi_def_cfa_offset {depth}",
     "  mov [rsp + {next}], rcx; .cfi_offset rip, {next} - {depth}",
     "  mov [rsp + {duties}], r11; mov [rsp + {number}], rax",
+    "  test r11b, {correct}; jz 4f",
+    "  mov eax, {before_call}; call [rip + {gadget}]; mov rax, [rsp + {number}]",
+    "4:",
     "  syscall",
     "  test byte ptr [rsp + {duties}], {note}; jz 2f",
     "  mov byte ptr [rip + {is_noted}], 1",
@@ -107,7 +117,9 @@ global_asm!(
     number = const offset_of!(Frame, number),
     result = const offset_of!(Frame, result),
     note = const NOTE,
-    needs_trap = const OBSERVE | WAKE,
+    needs_trap = const OBSERVE | WAKE | CORRECT,
+    correct = const CORRECT,
+    before_call = const BEFORE_CALL,
     after_call = const AFTER_CALL,
     is_noted = sym IS_NOTED,
     has_escaped = sym HAS_ESCAPED,

@@ -24,6 +24,10 @@ pub struct Thread {
     pub is_foreign: Cell<bool>,
     /// It is foreign, and is not waiting.
     pub is_running: Cell<bool>,
+    pub is_loading: Cell<bool>,
+    /// How far its last reading was behind the truth, having been replayed, and of which clock.
+    pub lags_wall_clock: Cell<bool>,
+    pub lag_ns: Cell<i64>,
 }
 
 const _: () = assert!(size_of::<Thread>() <= 2 * size_of::<usize>());
@@ -52,7 +56,13 @@ impl Thread {
         self.is_claimed.set(false);
         self.is_foreign.set(is_foreign);
         self.is_running.set(is_running);
+        self.is_loading.set(false);
+        self.lag_ns.set(0);
         self.selector.store(BLOCK, SeqCst);
+    }
+
+    pub fn is_excused(&self) -> bool {
+        self.is_claimed.get() || self.is_loading.get()
     }
 
     pub fn leave(&self) {

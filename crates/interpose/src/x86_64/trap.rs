@@ -4,10 +4,10 @@ use std::ffi::{c_int, c_void};
 
 use libc::{REG_R8, REG_R9, REG_R10, REG_R11, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 
-use super::stubs::{self, Duties, Frame, NOTE, OBSERVE, SET_DISPATCH, SYSCALL, WAKE};
+use super::stubs::{self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, SET_DISPATCH, SYSCALL, WAKE};
 use super::thread::Thread;
 use super::threads::{self, Start};
-use super::{descriptors, side_stack, signals, table};
+use super::{deadlines, descriptors, side_stack, signals, table};
 use crate::hooks::{BEFORE_OUTSIDE_CHANGE, OBSERVER};
 use crate::{Effect, Syscall, Verdict, report};
 
@@ -34,10 +34,11 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
         number: (register(REG_RAX) as c_int).into(),
         arguments: ARGUMENTS.map(|name| register(name) as usize),
         caller: next,
-        is_claimed: thread.is_claimed.get(),
+        is_claimed: thread.is_excused(),
     };
     if let Some(frame) = stubs::frame_of(next, stack) {
-        return finish(&Syscall { number: frame.number, caller: frame.next, ..call }, frame, context);
+        let step = if call.number == BEFORE_CALL { correct } else { finish };
+        return step(Syscall { number: frame.number, caller: frame.next, ..call }, frame, context);
     }
     let this = next - SYSCALL.len();
     // SAFETY: the thread has just run an instruction of two bytes there. The other such one is `int 0x80`.
@@ -91,6 +92,9 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
         threads::handle_rest(thread, stack);
         duties |= WAKE;
     }
+    if deadlines::corrected(call, thread).is_some() {
+        duties |= CORRECT;
+    }
     Outcome::Stub(stubs::for_call(), duties)
 }
 
@@ -125,14 +129,29 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
     side_stack::run(context, ask).unwrap_or(Err(-libc::ENOMEM as i64))
 }
 
+/// The stub is about to make the call.
+fn correct(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
+    frame.replaced = deadlines::corrected(&call, Thread::current()).map(|(argument, deadline)| {
+        let register = ARGUMENTS[argument] as usize;
+        frame.deadline = deadline;
+        let place = frame.deadline.as_ptr().expose_provenance() as i64;
+        (register, std::mem::replace(&mut context.uc_mcontext.gregs[register], place))
+    });
+}
+
 /// The call has returned to its stub.
-fn finish(call: &Syscall, frame: &Frame, context: &libc::ucontext_t) {
+fn finish(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
+    if frame.duties & CORRECT != 0
+        && let Some((register, value)) = frame.replaced
+    {
+        context.uc_mcontext.gregs[register] = value;
+    }
     if frame.duties & WAKE != 0 && frame.result != -libc::EINTR as i64 {
-        threads::handle_wake(Thread::current(), std::ptr::from_ref(frame).addr());
+        threads::handle_wake(Thread::current(), std::ptr::from_mut(frame).addr());
     }
     if let Some(observer) = OBSERVER.get().filter(|_| frame.duties & OBSERVE != 0)
-        && side_stack::run(context, || observer.after(call, frame.result)).is_none()
+        && side_stack::run(context, || observer.after(&call, frame.result)).is_none()
     {
-        report::note(call);
+        report::note(&call);
     }
 }

@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_client::{self as client, Clock, OwnTape, Site};
+use upwell_interpose::Reading;
 use upwell_protocol::TaskId;
 use upwell_protocol::session::{Branch, PutKind};
 
@@ -25,6 +26,10 @@ static WORKER: OnceLock<Arc<client::Session>> = OnceLock::new();
 
 pub fn record_for(worker: &Arc<client::Session>) {
     WORKER.get_or_init(|| worker.clone());
+}
+
+pub fn read_native_clock(Reading { site, now_ns, is_in_a_row }: Reading) -> i64 {
+    recorder().map_or(now_ns, |it| it.read_native_clock(Site(site), now_ns, is_in_a_row))
 }
 
 /// None in a driver.

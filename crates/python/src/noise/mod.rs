@@ -120,6 +120,11 @@ impl Noise {
     }
 
     #[staticmethod]
+    fn trace(descriptor: i32, signal: i32) {
+        net::trace(descriptor, signal);
+    }
+
+    #[staticmethod]
     fn has_net() -> bool {
         upwell_interpose::is_up()
     }
@@ -173,6 +178,11 @@ impl Noise {
     #[staticmethod]
     fn set_ignored(is_ignored: bool) -> bool {
         upwell_interpose::set_claimed(is_ignored)
+    }
+
+    #[staticmethod]
+    fn set_loading(is_loading: bool) -> bool {
+        upwell_interpose::set_loading(is_loading)
     }
 
     #[staticmethod]

@@ -9,7 +9,7 @@ import importlib._bootstrap
 import threading
 from typing import Any
 
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
 from upwell._process import process
 from upwell._recording import site_of
 from upwell._worker.inputs import native_reads
@@ -37,6 +37,7 @@ def install() -> None:
 
     def enter(self: Any) -> None:
         real_enter(self)
+        self.upwell_was_loading = Noise.set_loading(True)
         if process.actor and not _importers.ids:  # What an import reads is taken to be its module.
             self.upwell_reads = native_reads.unseen()
             self.upwell_reads.__enter__()
@@ -53,6 +54,7 @@ def install() -> None:
             _importers.ids.pop()
         if hasattr(self, "upwell_reads"):
             self.upwell_reads.__exit__(None, None, None)
+        Noise.set_loading(self.upwell_was_loading)
         real_exit(self, *args)
 
     manager.__enter__, manager.__exit__ = enter, leave
