@@ -380,7 +380,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [U140](bugs/U140-stale-promise-stops-recovery.md): a promise from a later version stopped a recovery for ever.
 - [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image. **Still open, in whole or in part.**
 - [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.
-- [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done. **Still open, in whole or in part.**
+- [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done.
 - [X1](bugs/X1-working-directory.md): files in the working directory were run as code.
 - [X2](bugs/X2-strangers-key.md): `upwell node` took a stranger's key, folder and links.
 - [X3](bugs/X3-temporary-names.md): paths with known names in the temporary folder were trusted.

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import upwell
+from upwell._recording import excused
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 CPUS = 4
@@ -102,7 +103,11 @@ def crash():
 
 @upwell.unrecorded()
 def attempt(path):
-    """Counts its calls in a file, from 1, across processes."""
+    """Counts its calls in a file, from 1, across processes. The net is not shown that, or an actor would be saved."""
+    return excused(_count)(path)
+
+
+def _count(path):
     with open(path, "a") as tally:
         tally.write(".")
         return tally.tell()

@@ -307,6 +307,8 @@ CLOSINGS = {
     "close_range in C": "libc.close_range(3, 41, 0), libc.close_range(42, -1, 0)",
     "closefrom in C": "libc.closefrom(3)",
     "syscall in C": "libc.syscall(436, 3, -1, 0)",
+    "bare close": "[bare(3, number, 0, 0) for number in range(3, 256)]",
+    "bare close_range": "bare(436, 3, -1, 0)",
     "dup2 in C": "[libc.dup2(own, number) for number in range(own + 1, 256)], os.closerange(own, 256)",
     "open": "list(map(open_and_close, range(3, 256)))",
 }
@@ -315,8 +317,13 @@ CLOSINGS = {
 @pytest.mark.parametrize("closing", CLOSINGS)
 def test_a_job_that_closes_all_descriptors_keeps_its_cluster(shared_cluster, tmp_path, closing):
     source = f"""
-        import contextlib, ctypes, os, upwell
+        import contextlib, ctypes, mmap, os, upwell
         double, libc = upwell.remote(lambda data: data * 2), ctypes.CDLL(None)
+
+        # It is `syscall` with no C library: the number and three arguments are moved into place.
+        code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
+        code.write(bytes.fromhex("4889f8 4889f7 4889d6 4889ca 0f05 c3"))
+        bare = ctypes.CFUNCTYPE(*[ctypes.c_long] * 5)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
 
         def open_and_close(number):
             with contextlib.suppress(OSError):

@@ -507,7 +507,7 @@ class Noise:
         """For the template, ahead of `watch`. It raises `OSError` where there can be none: see `crates/interpose`."""
 
     @staticmethod
-    def start_net(is_heeded: bool, /) -> None:
+    def start_net(heeds_threads: bool, /) -> None:
         """For a new worker's main thread. It does nothing unless the template was prepared."""
 
     @staticmethod
@@ -515,8 +515,20 @@ class Noise:
         """Each thing that the net notes is written there, and its thread is sent the signal."""
 
     @staticmethod
-    def set_loading(is_loading: bool, /) -> bool:
-        """The net notes nothing that this thread does while it loads a module. Returns whether it was before."""
+    def set_excuse(excuse: int, /) -> int:
+        """For this thread. It takes and returns one of `_recording.Excuse`."""
+
+    @staticmethod
+    def excused(function: Callable[..., Any], excuse: int, /) -> Any:
+        """The same function or method, whose thread has at least that excuse while it runs."""
+
+    @staticmethod
+    def mark_as_recorded(descriptor: int, with_writes: bool, /) -> None:
+        """Native code's reads of this file are not noted from now on, nor `with_writes` its writes."""
+
+    @staticmethod
+    def watch_id(is_users: Callable[[str], bool], /) -> None:
+        """A call of `id` is noise from now on, if it is from a file of which this is true."""
 
     @staticmethod
     def has_net() -> bool: ...
@@ -528,12 +540,6 @@ class Noise:
     def cause() -> str | None:
         """The first thing that the net noted since noise was last taken, or else before that."""
 
-    @staticmethod
-    def begin_filter(is_wanted: bool, /) -> None:
-        """For a new worker. If the kernel can show each system call, its task is dormant only if all were harmless."""
-
-    @staticmethod
-    def end_filter() -> None: ...
     @staticmethod
     def ahead_of_outputs(take_savepoint: Callable[[], object]) -> None:
         """It is called ahead of each submission and each item, while there is noise that has not been taken."""
@@ -638,10 +644,6 @@ class Recorder:
     @staticmethod
     def note_unrecorded() -> None:
         """The process is doing something that a re-run would do again, so its tasks are never made dormant."""
-
-    @staticmethod
-    def note_write(size_bytes: int) -> None:
-        """A re-run would not repeat a write of this size that has just been made."""
 
     @staticmethod
     def set_paused(is_paused: bool) -> bool:
@@ -901,14 +903,6 @@ class Performer:
 
     def keep_recording(self, name: str) -> None:
         """This thread's step has raised. Its node keeps what it would take to run it again, for `upwell replay`."""
-
-    @staticmethod
-    def unknown_reads() -> int:
-        """How many more reads the process has made than were noted. Unless that is 0, its task is not made dormant."""
-
-    @staticmethod
-    def note_reads(count: int) -> None:
-        """A re-run would find the same as these reads did."""
 
     def report_outdated(self) -> None: ...
     def retire(self) -> None: ...

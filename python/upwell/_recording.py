@@ -11,7 +11,8 @@ import pickle
 import sys
 import threading
 from collections.abc import Callable
-from typing import Any, ParamSpec, TypeVar
+from types import FunctionType
+from typing import Any, ParamSpec, TypeVar, cast
 
 from upwell._native import Noise, Recorder
 from upwell._process import process
@@ -82,6 +83,25 @@ class _UsersUnrecorded(_Unrecorded):
         super().__exit__()
         for listener in () if pause.hides_noise else after_pause:
             listener()
+
+
+class Excuse:
+    """How much of what a thread does the net leaves unnoted. A stand-in for a module's function has `INPUTS`."""
+
+    NONE, INPUTS, LOADING, ALL = range(4)
+
+
+def excused(function: Callable[P, T], excuse: int = Excuse.ALL) -> Callable[P, T]:
+    """For the engine's own work, and for a stand-in that records all that it does. The net notes none of its calls."""
+    return cast("Callable[P, T]", Noise.excused(function, excuse))
+
+
+def with_excused_methods(cls: type[T]) -> type[T]:
+    """Those that others call."""
+    for name, method in list(vars(cls).items()):
+        if isinstance(method, FunctionType) and (name == "__init__" or not name.startswith("_")):
+            setattr(cls, name, excused(method))
+    return cls
 
 
 def site_of(*parts: object) -> int:

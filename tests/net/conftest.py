@@ -13,8 +13,3 @@ def library(tmp_path_factory):
     source = pathlib.Path(__file__).with_name("native.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-fexceptions", "-O1", "-Wl,-z,now", source, "-o", path], check=True)
     return str(path)
-
-
-@pytest.fixture(autouse=True)
-def _with_net(monkeypatch):
-    monkeypatch.setenv("UPWELL_NET", "1")

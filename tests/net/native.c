@@ -164,3 +164,12 @@ long waits_until_deadline(int clock, long ns) {
     while (sem_clockwait(&never, clock, &deadline) && errno == EINTR) {}
     return __builtin_ia32_rdtsc() - began > ns / 2;
 }
+
+static void *draw_once(void *unused) { return (void *)draw(); }
+
+long draw_in_thread(void) {
+    pthread_t thread;
+    void *drawn;
+    pthread_create(&thread, 0, draw_once, 0), pthread_join(thread, &drawn);
+    return (long)drawn;
+}

@@ -78,7 +78,7 @@ def test_files_sockets_children_and_pipes_that_a_child_may_have_are_noted(run):
     run("""
         reading, writing = os.pipe()
         for act in [
-            lambda: open("file", "w").close(), lambda: open("file").read(), lambda: os.path.exists("other"),
+            lambda: open("file", "a").close(), lambda: open("file").read(), lambda: os.path.exists("other"),
             lambda: open("/proc/self/statm").read(), lambda: open("/dev/urandom", "rb").read(1),
             lambda: socket.create_server(("127.0.0.1", 0)), lambda: subprocess.run(["true"]),
             lambda: os.write(writing, b"x"),

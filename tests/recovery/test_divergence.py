@@ -344,10 +344,9 @@ def test_a_rerun_that_differs_is_given_the_actors_and_the_group_that_the_first_r
 def test_a_submitted_script_goes_on_and_its_warning_reaches_whoever_waits(testbed, tmp_path):
     script = tmp_path / "script.py"
     script.write_text(f"""
-import ctypes, os, ray
-libc, now = ctypes.CDLL(None), (ctypes.c_long * 2)()
-libc.clock_gettime(0, now)
-ray.get(ray.remote(abs).remote(now[1]))
+import ctypes, os, ray, time
+libc = ctypes.CDLL(None)
+ray.get(ray.remote(abs).remote(time.time_ns.__wrapped__()))
 if libc.mkdir({bytes(tmp_path / "ran")!r}, 0o700) == 0:
     os.kill(os.getpid(), 9)
 print("done")

@@ -858,7 +858,7 @@ def test_a_conversation_that_was_closed_is_not_sent_again(testbed):
 
 
 @pytest.mark.parametrize("wants_answer", [False, True])
-def test_a_datagram_is_sent_again_only_by_a_replay_that_waits_for_an_answer(testbed, wants_answer):
+def test_a_datagram_is_not_sent_again_even_by_a_task_that_waited_for_an_answer(testbed, wants_answer):
     class Echo(socketserver.BaseRequestHandler):
         def handle(self):
             heard.append(self.request[0])
@@ -875,7 +875,7 @@ def test_a_datagram_is_sent_again_only_by_a_replay_that_waits_for_an_answer(test
     assert once(testbed, work) == ([1, None, 2], wants_answer and b"a")
     with socket.socket(type=socket.SOCK_DGRAM) as last:
         last.sendto(b"end", address), last.recv(9)
-    assert heard == [b"a", b"bc"] * (1 + wants_answer) + [b"end"]
+    assert heard == [b"a", b"bc", b"end"]
 
 
 def test_a_replay_enters_a_folder_that_it_has_removed_since(testbed, folder):

@@ -282,7 +282,7 @@ def test_an_actor_with_a_world_in_c_is_replayed_and_says_so(robots, way):
     assert replies_of(*recipes.get(way, [Loader]), is_killed=True) == [1, 2, 3]
     (warning,) = warnings()
     assert f"__upwell_stateless__ = ['{'ctypes' if way == 'ctypes' else 'world'}']" in warning
-    assert "A clock or entropy that this native code reads itself is not recorded" in warning
+    assert "is not recorded" not in warning
 
 
 def test_its_neighbours_and_those_that_take_the_cure_are_checkpointed(robots):

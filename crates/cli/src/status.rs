@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration}
 use serde::Serialize;
 use upwell_client::Viewing;
 use upwell_link::{Address, Key, tls::Tls};
-use upwell_protocol::{Counts, DiskSpace, Duty, NodeId, Outage, Peer, Status, UNIT, View};
+use upwell_protocol::{Counts, DiskSpace, Duty, NO_NET_LABEL, NodeId, Outage, Peer, Status, UNIT, View};
 
 use crate::cluster::{Cluster, LocalNode};
 use crate::error::Error;
@@ -88,6 +88,8 @@ struct Row {
     /// Both are known only of a node that answered.
     disk_free_bytes: Option<u64>,
     disk_is_full: bool,
+    /// Why its workers' system calls cannot be caught.
+    no_net: Option<String>,
     counts: Option<Counts>,
 }
 
@@ -134,6 +136,16 @@ impl Overview {
             let cure = "Unless other machines have taken their place, new values that would be copied there raise \
                         OutOfDiskError, until refs are dropped or room is made.";
             say(format_args!("\nThese nodes' disks are full: {}. {cure}", full.join(", ")));
+        }
+        let (unwatched, reasons): (Vec<_>, Vec<_>) =
+            self.nodes.iter().filter_map(|node| Some((&node.id[..], node.no_net.as_ref()?))).unzip();
+        if let Some(reason) = reasons.first() {
+            let harm = "There a recovery may repeat what a native library has done, or give it other clocks, and no \
+                        blocked task gives up its process.";
+            let nodes = unwatched.join(", ");
+            say(format_args!(
+                "\nThese nodes cannot watch their workers' system calls, since {reason}: {nodes}. {harm}"
+            ));
         }
         say(format_args!("\nAddress: {}", self.address));
     }
@@ -190,6 +202,7 @@ impl<'a> Account<'a> {
             roles: self.roles(node.id, answer.is_some()),
             disk_free_bytes: self.disk(node.id).map(|disk| disk.free_bytes),
             disk_is_full: self.disk(node.id).is_some_and(|disk| disk.is_full()),
+            no_net: self.no_net(node.id),
             counts: answer.map(|status| status.counts),
         }
     }
@@ -215,6 +228,7 @@ impl<'a> Account<'a> {
             roles: self.roles(id, member.alive),
             disk_free_bytes: self.disk(id).map(|disk| disk.free_bytes),
             disk_is_full: self.disk(id).is_some_and(|disk| disk.is_full()),
+            no_net: self.no_net(id),
             counts: self.answers.get(&id).map(|status| status.counts),
         });
         rows.collect()
@@ -229,6 +243,10 @@ impl<'a> Account<'a> {
 
     fn disk(&self, node: NodeId) -> Option<DiskSpace> {
         self.answers.get(&node)?.disk
+    }
+
+    fn no_net(&self, node: NodeId) -> Option<String> {
+        self.view?.members.get(&node)?.info.labels.get(NO_NET_LABEL).cloned()
     }
 
     fn shard_rows(&self) -> Vec<ShardRow> {

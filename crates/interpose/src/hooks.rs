@@ -10,6 +10,7 @@ use crate::Syscall;
 
 pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
 pub(crate) static BEFORE_OUTSIDE_CHANGE: OnceLock<fn()> = OnceLock::new();
+pub(crate) static REWRITER: OnceLock<Rewriter> = OnceLock::new();
 pub(crate) static CLOCK_RECORDER: OnceLock<fn(Reading) -> i64> = OnceLock::new();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,9 +40,17 @@ pub fn set_observer(observer: &'static dyn Observer) {
     OBSERVER.get_or_init(|| observer);
 }
 
-/// It is called ahead of each call that is about to be noted, if another process might notice that.
+/// It is called ahead of each call that another process might notice, unless that is claimed or the observer accounts for it.
 pub fn set_before_outside_change(hook: fn()) {
     BEFORE_OUTSIDE_CHANGE.get_or_init(|| hook);
+}
+
+/// May change the arguments of a call that does not wait. A path that it points one to must lie in the buffer.
+pub type Rewriter = fn(&mut Syscall, &mut [u8]);
+
+/// It is shown each call that names a file or a process, ahead of the observer. One that it changes is made at once.
+pub fn set_rewriter(rewriter: Rewriter) {
+    REWRITER.get_or_init(|| rewriter);
 }
 
 /// Native code has read a clock.

@@ -4,7 +4,7 @@
 //! needs no privilege, and passes to no child. A call is noted unless one of these holds:
 //!
 //! - The library that this crate is linked into made it. That is the engine, whose calls are not even caught.
-//! - Its thread is [claimed](set_claimed), by somebody who records what it does.
+//! - Its thread is [claimed](set_claimed) or [excused](set_excuse), by somebody who records what it does.
 //! - The table says that it is [harmless](Effect::Harmless).
 //! - It uses what is installed, a pipe that never left the process, or the standard streams.
 //! - The [`Observer`] accounts for it.
@@ -19,11 +19,14 @@ mod report;
 
 use std::ffi::c_long;
 
-pub use self::hooks::{Observer, Reading, Verdict, set_before_outside_change, set_clock_recorder, set_observer};
-pub use self::platform::{
-    arm, disarm, exempt, is_claimed, is_up, obstacle, prepare, read_memory, set_claimed, set_loading, start,
+pub use self::hooks::{
+    Observer, Reading, Rewriter, Verdict, set_before_outside_change, set_clock_recorder, set_observer, set_rewriter,
 };
-pub use self::report::{Cause, cause, count, note, set_listener, take};
+pub use self::platform::{
+    arm, disarm, exempt, is_claimed, is_in_handler, is_up, mark_as_output, mark_as_recorded, obstacle, prepare,
+    read_memory, set_claimed, set_excuse, start,
+};
+pub use self::report::{Cause, cause, count, note, set_listener, take, take_threads};
 
 /// A system call that has been caught.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +35,7 @@ pub struct Syscall {
     pub arguments: [usize; 6],
     /// The address of the next instruction, which is most often in the C library.
     pub caller: usize,
+    /// Or excused, so it will not be noted.
     pub is_claimed: bool,
 }
 
@@ -44,4 +48,16 @@ pub enum Effect {
     Input,
     /// Another process might notice it.
     Change,
+}
+
+/// How much of what a thread does is somebody else's to account for, whether or not it is claimed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(u8)]
+pub enum Excuse {
+    None,
+    /// A stand-in looks at files for its own records. What it changes may be the program's own request, passed on.
+    Inputs,
+    /// What a module does as it is loaded is taken to be part of it. Only its changes are [counted](count).
+    Loading,
+    All,
 }

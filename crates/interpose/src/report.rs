@@ -15,6 +15,7 @@ pub(crate) const THREAD_RAN: c_long = -2;
 pub(crate) const THREAD_ESCAPED: c_long = -3;
 
 pub(crate) static IS_NOTED: AtomicBool = AtomicBool::new(false);
+static HAS_THREAD_RUN: AtomicBool = AtomicBool::new(false);
 /// Threads of native libraries that are not waiting.
 pub(crate) static RUNNING_THREADS: AtomicU32 = AtomicU32::new(0);
 /// Some thread's calls cannot be caught, so nothing is known from now on.
@@ -27,6 +28,7 @@ static FIRST_NUMBER: AtomicI64 = AtomicI64::new(NO_CALL);
 static FIRST_PLACES: [AtomicUsize; STACK_WORDS] = [const { AtomicUsize::new(0) }; STACK_WORDS];
 
 /// For diagnostics. It hears of each thing as that is noted, in a signal's handler, with little room on the stack.
+/// It does not hear of what the program's own handlers do, so it may set one off.
 pub fn set_listener(listener: fn(Cause)) {
     LISTENER.get_or_init(|| listener);
 }
@@ -36,9 +38,16 @@ pub fn note(call: &Syscall) {
     note_at(call.number, call.caller, 0);
 }
 
-pub(crate) fn note_at(number: c_long, caller: usize, stack: usize) {
+pub(crate) fn count_one() {
     COUNT.fetch_add(1, SeqCst);
-    LISTENER.get().inspect(|listener| crate::exempt(|| listener(Cause { number, library: None })));
+}
+
+pub(crate) fn note_at(number: c_long, caller: usize, stack: usize) {
+    count_one();
+    LISTENER
+        .get()
+        .filter(|_| !crate::platform::is_in_handler())
+        .inspect(|listener| crate::exempt(|| listener(Cause { number, library: None })));
     if !HAS_FIRST.swap(true, SeqCst) {
         FIRST_NUMBER.store(number, SeqCst);
         FIRST_PLACES[0].store(caller, SeqCst);
@@ -48,21 +57,29 @@ pub(crate) fn note_at(number: c_long, caller: usize, stack: usize) {
             place.store(usize::from_ne_bytes(word), SeqCst);
         }
     }
-    IS_NOTED.store(true, SeqCst);
+    if number == THREAD_RAN { &HAS_THREAD_RUN } else { &IS_NOTED }.store(true, SeqCst);
 }
 
-/// Whether anything has been noted since last time, or is going on now.
+/// Whether any call has been noted since last time.
 pub fn take() -> bool {
+    take_flag(&IS_NOTED) | HAS_ESCAPED.load(SeqCst)
+}
+
+/// Whether any thread of a native library has run since last time, or is running now.
+pub fn take_threads() -> bool {
     // In this order, since a thread is noted before it ceases to count as running.
-    let is_going_on = RUNNING_THREADS.load(SeqCst) > 0 || HAS_ESCAPED.load(SeqCst);
-    let was_noted = IS_NOTED.load(SeqCst) && IS_NOTED.swap(false, SeqCst);
-    if was_noted {
+    (RUNNING_THREADS.load(SeqCst) > 0) | take_flag(&HAS_THREAD_RUN)
+}
+
+fn take_flag(flag: &AtomicBool) -> bool {
+    let was_set = flag.load(SeqCst) && flag.swap(false, SeqCst);
+    if was_set {
         HAS_FIRST.store(false, SeqCst);
     }
-    was_noted || is_going_on
+    was_set
 }
 
-/// How many things have been noted in all.
+/// How many things have been noted in all, and how many changes have been made that a replay would make again.
 pub fn count() -> u64 {
     COUNT.load(SeqCst)
 }

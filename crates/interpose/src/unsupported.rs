@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::ffi::c_long;
 use std::io;
 
-use crate::{Effect, Syscall};
+use crate::{Effect, Excuse, Syscall};
 
-const OBSTACLE: &str = "it needs x86-64 and glibc";
+const OBSTACLE: &str = "that needs x86-64 and glibc";
 
 thread_local! {
     static IS_CLAIMED: Cell<bool> = const { Cell::new(false) };
@@ -30,9 +30,15 @@ pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
+pub fn mark_as_output(_descriptor: i32) {}
+
 pub fn arm() {}
 
 pub fn disarm() {}
+
+pub fn is_in_handler() -> bool {
+    false
+}
 
 pub fn is_claimed() -> bool {
     IS_CLAIMED.get()
@@ -42,9 +48,11 @@ pub fn set_claimed(is_claimed: bool) -> bool {
     IS_CLAIMED.replace(is_claimed)
 }
 
-pub fn set_loading(_is_loading: bool) -> bool {
-    false
+pub fn set_excuse(_excuse: Excuse) -> Excuse {
+    Excuse::None
 }
+
+pub fn mark_as_recorded(_descriptor: i32, _with_writes: bool) {}
 
 pub fn read_memory(_address: usize, _out: &mut [u8]) -> usize {
     0
@@ -55,6 +63,14 @@ pub fn name_of(_number: c_long) -> Option<&'static str> {
 }
 
 impl Syscall {
+    pub fn processes(&self) -> &'static [usize] {
+        &[]
+    }
+
+    pub fn path(&self) -> Option<usize> {
+        None
+    }
+
     pub fn effect(&self) -> Effect {
         Effect::Change
     }

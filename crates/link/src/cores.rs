@@ -4,7 +4,6 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::process::Pid;
@@ -20,13 +19,6 @@ thread_local! {
     static READS: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
 }
 
-static ALL_READS: AtomicU64 = AtomicU64::new(0);
-
-/// How many reads the whole process has made here.
-pub fn all_own_reads() -> u64 {
-    ALL_READS.load(Relaxed)
-}
-
 /// How many bytes the calling thread has read here, and in how many reads. The kernel counts them with all its others.
 pub fn own_reads() -> (u64, u64) {
     READS.get()
@@ -40,7 +32,6 @@ fn open_for_life(path: &str) -> Option<File> {
 fn read(file: &File, line: &mut [u8]) -> Option<usize> {
     let (length, (bytes, reads)) = (file.read_at(line, 0).ok()?, READS.get());
     READS.set((bytes + length as u64, reads + 1));
-    ALL_READS.fetch_add(1, Relaxed);
     Some(length)
 }
 

@@ -64,6 +64,9 @@ pub const SPOT_LABEL: (&str, &str) = ("ray.io/market-type", "spot");
 /// The minor version of Python that a node's workers run. Code travels as bytecode, so a cluster has only one.
 pub const PYTHON_LABEL: &str = "upwell/python";
 
+/// The label of a node whose workers' system calls cannot be caught. Its value says why.
+pub const NO_NET_LABEL: &str = "upwell/no-net";
+
 impl NodeInfo {
     /// A node that is not on a spot machine is *steady*.
     pub fn is_spot(&self) -> bool {

@@ -100,16 +100,6 @@ impl Performer {
         client::last_words::say();
     }
 
-    #[staticmethod]
-    fn unknown_reads() -> i64 {
-        client::footprint::unknown_reads().cast_signed()
-    }
-
-    #[staticmethod]
-    fn note_reads(count: i64) {
-        client::footprint::note_reads(count.cast_unsigned())
-    }
-
     fn report_restored(&self) -> PyResult<()> {
         self.client().report_restored().or_raise()
     }

@@ -50,6 +50,8 @@ impl Options {
     pub(crate) fn labels_of(&self, me: Peer) -> BTreeMap<String, String> {
         let own = [("ray.io/node-id", me.node.to_string()), ("upwell/ip", me.address.ip().to_string())];
         let own = own.into_iter().chain(self.found.map(|_| ("upwell/founder", "true".to_owned())));
+        let no_net = upwell_interpose::obstacle().map(|why| (upwell_protocol::NO_NET_LABEL, why.to_owned()));
+        let own = own.into_iter().chain(no_net);
         self.labels.clone().into_iter().chain(own.map(|(key, value)| (key.to_owned(), value))).collect()
     }
 }

@@ -20,7 +20,7 @@ from typing import NoReturn
 
 from upwell import _launch, _native
 from upwell._descriptors import out_of_the_way
-from upwell._worker import classes, exits, imports, inputs, leftovers, lineage, noise, randomness
+from upwell._worker import classes, exits, inputs, leftovers, lineage, noise, randomness
 from upwell._worker.checkpoints import origins, segments
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
@@ -32,10 +32,6 @@ _SIGNAL_CHECK_S = 2.0
 _REPORT = struct.Struct("<iii")
 """A worker's PID, the descriptor whose pipe is enclosed or else `_ENDED`, and its wait status."""
 _ENDED = 0
-_MANY_WORKERS = 128
-"""Only those that start beside so many pay for the filter of system calls, without which no task is made dormant."""
-
-_workers: set[int] = set()
 
 
 def main() -> None:
@@ -66,9 +62,7 @@ def main() -> None:
         _native.Leftovers.outlive_parent()
     while (keys := _await_requests(control, others, surroundings, variables)) is not None:
         for origin in others.poll(keys) if others else [Origin(key, has_variables=True) for key in keys]:
-            if pid := _fork():
-                _workers.add(pid)
-            else:
+            if not _fork():
                 if others:
                     others.close(origin)
                 else:
@@ -109,7 +103,6 @@ def _report_ends(control: int) -> None:
     if endings:
         _native.Leftovers.sweep()
     for pid, status in endings:
-        _workers.discard(pid)
         with contextlib.suppress(OSError):  # It has no node.
             os.write(control, _REPORT.pack(pid, _ENDED, status))
 
@@ -149,7 +142,6 @@ def preload() -> None:
         importlib.import_module("numpy.random")
     exits.install()
     leftovers.install()
-    imports.note_reads()
     inputs.install()
     randomness.install()
     noise.install()
@@ -188,7 +180,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
             with out_of_the_way():
                 worker = Worker(socket, surroundings)
             noise.begin()
-            worker.serve(may_be_dormant=len(_workers) >= _MANY_WORKERS or "UPWELL_BLOCKED_TASKS" in os.environ)
+            worker.serve()
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)
     finally:

@@ -18,7 +18,7 @@ from upwell._extras import is_async
 from upwell._interface import ActorSettings, decode, description_of, method_of
 from upwell._native import Noise, Recorder, Restore, Run
 from upwell._process import process, thread
-from upwell._recording import unrecorded
+from upwell._recording import excused, unrecorded
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, finalizers, gpus, randomness
 from upwell._worker.exits import has_users_handler
@@ -97,7 +97,7 @@ class HostedActor:
 
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
         self.settle_in(settings)
-        self.checkpointer.begin(uses_pickles=self.uses_pickles() and not settings.keeps_no_history)
+        excused(self.checkpointer.begin)(uses_pickles=self.uses_pickles() and not settings.keeps_no_history)
         if settings.deterministic:
             # Its replies are shown before anything of its own is saved, so it draws on its program's entropy.
             randomness.seed(self._loaded.attachment.program.job.encode() + self.id)
@@ -116,6 +116,7 @@ class HostedActor:
             # RLlib gives a runner its weights back only once a call has failed, and none may have been in flight.
             self._must_report_restart = not decode(settings.interface).options.get("max_task_retries")
 
+    @excused
     def settle_in(self, settings: ActorSettings) -> None:
         self.settings = settings
         if not settings.keeps_no_history:
@@ -132,6 +133,7 @@ class HostedActor:
             return step in self.background.turns.script.parts
         return any(step in piece for order in self._past for piece in order.pieces)
 
+    @excused
     def get_background(self) -> Background:
         if self.background is None:
             from upwell._worker.overlap.background import Background
@@ -311,6 +313,7 @@ class HostedActor:
                 self.is_replying = False
         return None if self.settings.checkpoint == "snapshot" else self.save()
 
+    @excused
     def save(self) -> Outgoing | None:
         if self.settings.keeps_no_history or self.has_begun_hooks:
             self.inputs.is_saveable = False

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from upwell import _errors, _unread
 from upwell._native import Performer
 from upwell._process import Engine, process
+from upwell._recording import excused
 from upwell._worker.inputs import entropy
 
 if TYPE_CHECKING:
@@ -50,6 +51,7 @@ def cause_of_death(session: Session, run: Run, error: BaseException) -> str:
     return f"{_errors.CONSTRUCTOR_RAISED}:\n{traceback}{hint}"
 
 
+@excused
 def _report(session: Session, run: Run, error: BaseException, kind: str, text: str) -> str:
     """Returns what to tell the user of how to debug it."""
     if REPLAY_VARIABLE in os.environ:

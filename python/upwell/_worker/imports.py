@@ -3,14 +3,11 @@
 from __future__ import annotations
 
 import collections
-import contextlib
 import importlib.util
 import sys
-from collections.abc import Callable, Iterator
-from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
+from collections.abc import Callable
+from importlib.machinery import ModuleSpec
 from typing import Any
-
-from upwell._native import Performer
 
 _pending: dict[str, list[Callable[[Any], None]]] = collections.defaultdict(list)
 
@@ -21,28 +18,6 @@ def when_imported(name: str, adapt: Callable[[Any], None]) -> None:
     _pending[name].append(adapt)
     if _WATCHER not in sys.meta_path:
         sys.meta_path.insert(0, _WATCHER)
-
-
-@contextlib.contextmanager
-def reads_noted() -> Iterator[None]:
-    """What is read meanwhile does not keep a task from being made dormant."""
-    before = Performer.unknown_reads()
-    try:
-        yield
-    finally:
-        Performer.note_reads(Performer.unknown_reads() - before)
-
-
-def note_reads() -> None:
-    """A task that has imported a module may still be made dormant, since its replay would import the same."""
-    real, create = SourceFileLoader.get_data, ExtensionFileLoader.create_module
-
-    def get_data(self: SourceFileLoader, path: str) -> bytes:
-        with reads_noted() if str(path).endswith((".py", ".pyc")) else contextlib.nullcontext():
-            return real(self, path)
-
-    SourceFileLoader.get_data = get_data  # type: ignore[method-assign,assignment]
-    ExtensionFileLoader.create_module = reads_noted()(create)  # type: ignore[method-assign]
 
 
 class _Watcher:

@@ -57,7 +57,6 @@ class Library:
         if loaded is None:
             loaded = self.load(run.code())
             _remember(self._by_id, run.code_id, loaded)
-            Performer.note_reads(Performer.unknown_reads())  # A replay would load it alike.
         if loaded.attachment.program.token != self._surroundings.token:
             self._enter(loaded.attachment, loaded.path)
         return loaded

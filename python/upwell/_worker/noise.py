@@ -1,4 +1,4 @@
-"""*Noise* is what no replay would repeat: entropy that is not recorded, native code's update of a file, or an address.
+"""*Noise* is what no replay would repeat: a system call that the net has noted, unrecorded entropy, or an address.
 
 The process is saved before anybody is shown what may rest on it.
 """
@@ -6,10 +6,10 @@ The process is saved before anybody is shown what may rest on it.
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import faulthandler
 import gc
 import os
-import signal
 import sys
 from importlib.machinery import ExtensionFileLoader
 from typing import TYPE_CHECKING, Any
@@ -17,9 +17,9 @@ from typing import TYPE_CHECKING, Any
 from upwell._descriptors import out_of_the_way
 from upwell._native import Noise
 from upwell._process import process
-from upwell._recording import recall, record, site_of
+from upwell._recording import Excuse, recall, record, site_of
 from upwell._serialization import dumps
-from upwell._worker.inputs import questions
+from upwell._worker.inputs import questions, sites
 
 if TYPE_CHECKING:
     from upwell._native import Failure, Outgoing, Run
@@ -31,16 +31,16 @@ _IN_TLS = {
     "ssl:SSLObject": "do_handshake",
 }
 """What is said over a connection does not depend on its keys."""
-_TRACE_SIGNAL = signal.SIGRTMIN + 11
-_NET = os.environ.get("UPWELL_NET", "0")
-"""With "1", what the net notes is noise. With "watch" it is only counted. See `crates/python/src/noise/net.rs`."""
+_TRACE_SIGNAL = 16
+"""`SIGSTKFLT`, which nothing else sends, and which does not queue."""
 
 
 def install() -> None:
-    if _NET != "0":
-        with contextlib.suppress(OSError):
-            Noise.prepare_net([os.path.join(prefix, "lib") for prefix in (sys.prefix, sys.base_prefix)])
+    with contextlib.suppress(OSError):  # Its node has found the same, and `upwell status` says so.
+        Noise.prepare_net([os.path.join(prefix, "lib") for prefix in (sys.prefix, sys.base_prefix)])
     Noise.watch()
+    _salt_expat()
+    Noise.watch_id(_is_users)
     gc.callbacks.append(Noise.note_collection)
     questions.replace_all(_IN_TLS, _ignoring)
     for name in "create_module", "exec_module":  # Most that draw as they load do so for an allocator, or for hashes.
@@ -55,7 +55,8 @@ def begin() -> None:
             trace = os.open(os.path.join(folder, str(os.getpid())), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         faulthandler.register(_TRACE_SIGNAL, trace, all_threads=False)
         Noise.trace(trace, _TRACE_SIGNAL)
-    Noise.start_net(_NET == "1")
+    Noise.start_net(False)
+    Noise.set_excuse(Excuse.ALL)  # But for while it runs the user's code.
 
 
 def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None:
@@ -77,6 +78,15 @@ def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None
             "has been recovered, and its objects have other addresses than its replies showed, by `id` or a `repr`.",
         )
     return dumps(without_addresses)
+
+
+def _salt_expat() -> None:
+    """Python's hashes are fixed, and so it gives Expat no salt, which would then draw one for each parser."""
+    (ctypes.c_uint64 * 3).in_dll(ctypes.pythonapi, "_Py_HashSecret")[2] = int.from_bytes(os.urandom(8), "little") | 1
+
+
+def _is_users(filename: str) -> bool:
+    return sites.author_of(filename) is sites.Author.USER
 
 
 def _ignoring(real: Any, _name: str) -> Any:

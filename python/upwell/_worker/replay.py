@@ -4,7 +4,7 @@ import faulthandler
 import os
 import sys
 
-from upwell._worker import debugger, sandbox
+from upwell._worker import debugger, noise, sandbox
 from upwell._worker.__main__ import preload
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
@@ -22,7 +22,8 @@ def main() -> None:
     sys.breakpointhook = debugger.set_trace
     if debugger.MANNER == "step":
         debugger.stop_at_first_line()
-    worker.serve(may_be_dormant=False)
+    noise.begin()
+    worker.serve()
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ from upwell._native import (
     ObjectRef,
     PastTurns,
     Performer,
+    Recorder,
     Restore,
     Run,
     Session,
@@ -24,7 +25,7 @@ from upwell._native import (
     adopt,
 )
 from upwell._process import process, thread
-from upwell._recording import told
+from upwell._recording import Excuse, told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, leftovers, noise, randomness
 from upwell._worker.actors import HostedActor
@@ -44,7 +45,7 @@ if TYPE_CHECKING:
     from upwell._worker.performance import Outcome
 
 
-_take_noise = Noise.take_at_reply
+_take_noise, _set_excuse = Noise.take_at_reply, Noise.set_excuse
 
 
 class Worker:
@@ -70,11 +71,11 @@ class Worker:
         self.policy = CheckpointPolicy(self.snapshots, self._probe)
         interruptions.listen(self._performer)
 
-    def serve(self, *, may_be_dormant: bool) -> NoReturn:
+    def serve(self) -> NoReturn:
         """Runs every task on the main thread. Anything that escapes an order ends the whole process."""
         while True:
             try:
-                self._obey(may_be_dormant)
+                self._obey()
             except BaseException as error:
                 if not isinstance(error, KeyboardInterrupt) or process.actor:
                     self.die_of(error)
@@ -86,14 +87,14 @@ class Worker:
                 owned.end_task()
                 self._performer.withdraw()
 
-    def _obey(self, may_be_dormant: bool) -> NoReturn:
+    def _obey(self) -> NoReturn:
         while True:
             order = self._orders.next_order()
             actor = process.actor
             if type(order) is Run:
                 if actor is None:
                     if self._is_new:
-                        self._run_first(order, may_be_dormant)
+                        self._run_first(order)
                     else:
                         self._run(order)
                     if self._library.holds:
@@ -166,14 +167,15 @@ class Worker:
         self._output.finish_lines()
         self._orders.finish(outcome[0], checkpoint, outcome[1])
 
-    def _run_first(self, run: Run, may_be_dormant: bool) -> None:
+    def _run_first(self, run: Run) -> None:
         """No later task is made dormant, nor is an actor."""
         self._is_new = False
-        Noise.begin_filter(may_be_dormant and run.kind == "task")
+        if run.kind != "task":
+            Recorder.note_unrecorded()
         try:
             self._run(run)
         finally:
-            Noise.end_filter()
+            Recorder.note_unrecorded()
 
     def _run(self, run: Run) -> None:
         label, returns, args, needed = run.open()
@@ -212,6 +214,7 @@ class Worker:
                         function, args = process.actor.go_on, pickle.dumps((label,))
                 if "torch" in sys.modules:
                     randomness.begin_step()
+                _set_excuse(Excuse.NONE)
                 if run.manner is None:
                     positional, keywords = unpack(args, needed)
                     returned = function(*positional, **keywords)
@@ -237,6 +240,8 @@ class Worker:
             else:
                 results = [failures.payload_of(self._session, run, label, error)] * returns
             digest_of = FAILED
+        finally:
+            _set_excuse(Excuse.ALL)
 
         actor = process.actor
         maps.end_call()
@@ -284,6 +289,7 @@ class Worker:
             self._session.exit(f"its constructor could not be run: {_errors.exception_of(failed)}")
         gpus.keep_from_history(self._session)
         actor = self._become_actor(run, adopt(run.code_id), run.code())
+        _set_excuse(Excuse.NONE)
         positional, keywords = unpack(args, needed)
         with self.snapshots.locked_files.constructing(actor):
             actor.construct(*positional, **keywords)

@@ -1,7 +1,6 @@
-# Bug W2: open.
-# Symptom: "got FileExistsError, expected"
+# Bug W2: fixed.
 """Each task of a deep chain claims a name by `mknod`, and waits for the next. No fault, but the machine has room
-for only four, and its kernel cannot show a task's system calls. One that was made dormant makes its file again."""
+for only four, and its kernel cannot show a task's system calls. One that was made dormant made its file again."""
 
 import ctypes
 import posix

@@ -1,5 +1,4 @@
-# Bug R22: open.
-# Symptom: "got ActorDiedError"
+# Bug R22: fixed.
 """A threaded actor's call runs a loop that watches two sockets, and replies with what came from them, in order. In its
 replay the other is first, and the actor is dead for good. It should go on."""
 

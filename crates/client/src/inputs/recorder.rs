@@ -171,11 +171,6 @@ impl<'a> Recorder<'a> {
         crate::worker::footprint::note_unrecorded();
     }
 
-    /// A re-run would not repeat a write of this size that has just been made.
-    pub fn note_write(size_bytes: usize) {
-        crate::worker::footprint::note_write(size_bytes);
-    }
-
     /// Whether the thread's step has yet to get past all that it did in earlier attempts.
     pub fn is_replaying(self) -> bool {
         let Some(state) = self.state() else { return false };

@@ -71,7 +71,7 @@ impl Bell {
 
     pub fn ring(&self) {
         // This fails only if the counter is full, and then the bell is ringing already.
-        _ = rustix::io::write(&self.0, &1u64.to_ne_bytes()).map(crate::worker::footprint::note_write);
+        _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
     }
 
     pub fn sleep(&self, interest: Option<&Interest>, timeout: Option<Duration>) -> Woken {
@@ -89,7 +89,6 @@ impl Bell {
         let rung = !watched[0].revents().is_empty();
         if rung {
             _ = rustix::io::read(&self.0, &mut [0; 8]);
-            crate::worker::footprint::note_reads(1);
         }
         let happened = |event| watched[1].revents().intersects(event | PollFlags::HUP | PollFlags::ERR);
         let (readable, writable) = (happened(PollFlags::IN), happened(PollFlags::OUT));

@@ -53,7 +53,6 @@ impl Memory {
         while !left.is_empty() {
             let batch = &left[..left.len().min(PIECES_PER_WRITE)];
             let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, batch, offset))?;
-            crate::worker::footprint::note_write(written);
             offset += written as u64;
             IoSlice::advance_slices(&mut left, written);
         }

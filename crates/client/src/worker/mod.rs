@@ -115,6 +115,26 @@ impl Worker<'_> {
         Ok(Some(order))
     }
 
+    /// For any thread that is about to change the outside in a way that nothing logs. A step may be begun before its
+    /// submission is saved, and a recovery could then give it other arguments, or not have it at all.
+    ///
+    /// If the node has gone the process ends here, as it was about to.
+    pub fn await_saved_order(self) {
+        let Ok(mut state) = self.0.author.exchange.lock() else { return };
+        let orders = Some(state.pool.orders);
+        // A gate would hold the request for a cut, which needs the interpreter, and this thread may have that.
+        if !self.0.author.saves || state.pool.saved_orders >= orders || state.session.is_gated() {
+            return;
+        }
+        let saved = Want::Heard(upwell_session::Want::Mirrored(state.session.ask_for_save()));
+        drop(state);
+        match self.0.author.exchange.wait(&crate::Plain, saved, None) {
+            Ok(mut state) => state.pool.saved_orders = state.pool.saved_orders.max(orders),
+            Err(_) => rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL)
+                .unwrap_or_default(),
+        }
+    }
+
     /// Ends the thread's step. An actor's step is compared, on a replay, by `digest_of` or else by its results.
     pub fn finish(
         self,

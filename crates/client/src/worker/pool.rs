@@ -21,6 +21,9 @@ pub struct Pool {
     /// The keeper is to end, since an image is about to be taken or restored.
     pub is_suspended: bool,
     pub vigil: Vigil,
+    /// How many orders it has taken, and how many of those are known to be saved.
+    pub orders: u64,
+    pub saved_orders: Option<u64>,
     effort: EffortMeter,
 }
 
@@ -34,6 +37,7 @@ impl Pool {
 
     /// The worker is about to take this order.
     pub fn handle_order(&mut self, order: &Order) {
+        self.orders += 1;
         if !order.is_task() {
             self.vigil.handle_order(order);
         }

@@ -19,9 +19,11 @@ mod vdso;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+pub use self::descriptors::{mark_as_output, mark_as_recorded};
 pub use self::sys::read_memory;
 pub use self::table::name_of;
 use self::thread::Thread;
+use crate::Excuse;
 
 static IS_PREPARED: AtomicBool = AtomicBool::new(false);
 static IS_UP: AtomicBool = AtomicBool::new(false);
@@ -54,7 +56,7 @@ pub fn prepare(interpreter: usize, installed: &[&[u8]]) -> io::Result<()> {
 /// Catches the calls of this thread and of all that it starts, if the process has been prepared.
 pub fn start() {
     if IS_PREPARED.load(SeqCst) && !IS_UP.swap(true, SeqCst) {
-        descriptors::adopt_standard_streams();
+        (0..3).for_each(mark_as_output);
         signals::adopt_actions();
         Thread::current().begin(false, false);
         arm();
@@ -82,6 +84,11 @@ pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
     Thread::current().exempt(work)
 }
 
+/// Whether the thread is in one of the program's signal handlers, or has left one by a jump.
+pub fn is_in_handler() -> bool {
+    Thread::current().is_in_handler.get()
+}
+
 pub fn is_claimed() -> bool {
     Thread::current().is_claimed.get()
 }
@@ -91,10 +98,11 @@ pub fn set_claimed(is_claimed: bool) -> bool {
     Thread::current().is_claimed.replace(is_claimed)
 }
 
-/// What a thread does while it loads a module is taken to be part of the module, so it is neither noted nor recorded.
-/// Returns whether it was loading one before.
-pub fn set_loading(is_loading: bool) -> bool {
-    Thread::current().is_loading.replace(is_loading)
+/// Returns the one that the thread had before.
+pub fn set_excuse(excuse: Excuse) -> Excuse {
+    let thread = Thread::current();
+    thread.is_in_handler.set(false); // No handler calls this, but one may have left by a jump.
+    thread.excuse.replace(excuse)
 }
 
 /// The kernel catches no call of a child, so it is left with the signal actions that the program has set.

@@ -36,6 +36,8 @@ static FOLDERS: OnceLock<Vec<Vec<u8>>> = OnceLock::new();
 #[derive(Debug, PartialEq)]
 pub enum Place {
     Installed,
+    /// A module, wherever it lies.
+    Code,
     Sink,
     Empty,
     /// It lies within whatever folder it is looked up in.
@@ -73,8 +75,10 @@ fn judge(path: &mut [u8]) -> Place {
     let is_code = || CODE.iter().any(|it| path.ends_with(it.as_bytes()));
     if is_in(SINKS) {
         Place::Sink
-    } else if (is_in(MACHINES) && !is_in(CHANGING)) || is_given() || is_package() || is_code() {
+    } else if (is_in(MACHINES) && !is_in(CHANGING)) || is_given() || is_package() {
         Place::Installed
+    } else if is_code() {
+        Place::Code
     } else if is_absolute {
         Place::Elsewhere
     } else {
@@ -113,14 +117,17 @@ mod tests {
 
     #[test]
     fn a_path_is_judged_by_where_it_leads() {
-        for path in ["/usr", "/home/../usr//lib/x", "/v/site-packages/a/../b.xml", "job.py", "/proc/cpuinfo"] {
+        for path in ["/usr", "/home/../usr//lib/x", "/v/site-packages/a/../b.xml", "/proc/cpuinfo"] {
             assert_eq!(place(path), Place::Installed, "{path}");
         }
         for path in ["/usr/../home/x", "/usrs/x", "/usr/src/app/a", "/v/site-packages/../a", "../a", "/proc/self/stat"]
         {
             assert_eq!(place(path), Place::Elsewhere, "{path}");
         }
-        assert_eq!(["/dev/null", "", "usr/x"].map(place), [Place::Sink, Place::Empty, Place::Relative]);
+        assert_eq!(
+            ["/dev/null", "", "usr/x", "job.py"].map(place),
+            [Place::Sink, Place::Empty, Place::Relative, Place::Code]
+        );
         assert_eq!(place(&format!("/usr/{}", "a/".repeat(500))), Place::Installed);
         assert_eq!(place_of(8), Place::Elsewhere);
     }

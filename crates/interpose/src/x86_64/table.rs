@@ -48,6 +48,9 @@ static TABLE: [Option<Row>; NUMBERS] = table! {
     Harmless, true: SYS_dup SYS_pipe SYS_pipe2 SYS_socketpair SYS_socket SYS_eventfd SYS_eventfd2 SYS_memfd_create
         SYS_epoll_create SYS_epoll_create1 SYS_epoll_ctl SYS_timerfd_create SYS_signalfd SYS_signalfd4 SYS_chdir SYS_fchdir
         SYS_fadvise64 SYS_readahead SYS_setsockopt;
+    // Nobody can tell whether a file has reached its disk.
+    Harmless, true: SYS_fsync SYS_fdatasync SYS_syncfs SYS_sync_file_range;
+    Harmless, false: SYS_msync;
 
     Input, false: SYS_getrandom SYS_clock_gettime SYS_gettimeofday SYS_time SYS_times SYS_getrusage SYS_getitimer
         SYS_timer_create SYS_timer_settime SYS_timer_gettime SYS_timer_getoverrun SYS_timer_delete SYS_rt_sigpending
@@ -57,7 +60,7 @@ static TABLE: [Option<Row>; NUMBERS] = table! {
         SYS_listxattr SYS_llistxattr SYS_flistxattr SYS_lseek SYS_pread64 SYS_preadv SYS_getsockname SYS_getpeername
         SYS_getsockopt SYS_poll SYS_ppoll SYS_select SYS_pselect6 SYS_epoll_wait SYS_epoll_pwait SYS_epoll_pwait2
         SYS_timerfd_settime SYS_timerfd_gettime SYS_inotify_init SYS_inotify_init1 SYS_inotify_add_watch
-        SYS_inotify_rm_watch SYS_pidfd_open SYS_fsync SYS_fdatasync SYS_syncfs SYS_sync_file_range;
+        SYS_inotify_rm_watch SYS_pidfd_open;
 
     // To read or close a pipe or a socket can be noticed, and so can a lock.
     Change, true: SYS_open SYS_openat SYS_openat2 SYS_creat SYS_close SYS_close_range SYS_dup2 SYS_dup3 SYS_fcntl SYS_flock
@@ -69,7 +72,7 @@ static TABLE: [Option<Row>; NUMBERS] = table! {
         SYS_fsetxattr SYS_removexattr SYS_lremovexattr SYS_fremovexattr SYS_bind SYS_listen SYS_connect SYS_accept
         SYS_accept4 SYS_shutdown SYS_sendto SYS_sendmsg SYS_sendmmsg SYS_recvfrom SYS_recvmsg SYS_recvmmsg SYS_execve
         SYS_execveat SYS_pidfd_send_signal SYS_io_uring_setup SYS_io_uring_enter SYS_io_uring_register;
-    Change, false: SYS_clone SYS_clone3 SYS_fork SYS_vfork SYS_wait4 SYS_waitid SYS_kill SYS_tkill SYS_tgkill SYS_msync
+    Change, false: SYS_clone SYS_clone3 SYS_fork SYS_vfork SYS_wait4 SYS_waitid SYS_kill SYS_tkill SYS_tgkill
         SYS_prctl SYS_prlimit64 SYS_setpriority SYS_sched_setaffinity SYS_sched_setscheduler SYS_sched_setparam
         SYS_sched_setattr SYS_setsid SYS_setpgid SYS_shmget SYS_shmat SYS_shmdt SYS_shmctl SYS_semget SYS_semop
         SYS_semtimedop SYS_semctl SYS_msgget SYS_msgsnd SYS_msgrcv SYS_msgctl;
@@ -112,6 +115,44 @@ fn is_sleep(call: &Syscall) -> bool {
 }
 
 impl Syscall {
+    /// Which of its arguments may be the ID of a process.
+    pub fn processes(&self) -> &'static [usize] {
+        match self.number {
+            SYS_kill
+            | SYS_tkill
+            | SYS_rt_sigqueueinfo
+            | SYS_getpgid
+            | SYS_getsid
+            | SYS_pidfd_open
+            | SYS_prlimit64
+            | SYS_process_vm_readv
+            | SYS_process_vm_writev
+            | SYS_sched_getaffinity
+            | SYS_sched_setaffinity
+            | SYS_sched_getscheduler
+            | SYS_sched_setscheduler
+            | SYS_sched_getparam
+            | SYS_sched_setparam
+            | SYS_sched_getattr
+            | SYS_sched_setattr
+            | SYS_sched_rr_get_interval
+            | SYS_move_pages
+            | SYS_migrate_pages => &[0],
+            SYS_tgkill | SYS_rt_tgsigqueueinfo | SYS_setpgid => &[0, 1],
+            SYS_getpriority | SYS_setpriority if self.arguments[0] as c_int == PRIO_PROCESS as c_int => &[1],
+            _ => &[],
+        }
+    }
+
+    /// Which of its arguments is a path that it only looks up, or opens.
+    pub fn path(&self) -> Option<usize> {
+        match self.number {
+            SYS_open | SYS_stat | SYS_lstat | SYS_access | SYS_readlink => Some(0),
+            SYS_openat | SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2 | SYS_readlinkat => Some(1),
+            _ => None,
+        }
+    }
+
     pub fn effect(&self) -> Effect {
         let [first, second, third, fourth, ..] = self.arguments.map(|it| it as c_int);
         let only_reads = |flags: c_int| flags & (O_ACCMODE | O_CREAT | O_TRUNC) == O_RDONLY;
@@ -120,10 +161,13 @@ impl Syscall {
         match self.number {
             _ if is_anonymous_map(self) || is_sleep(self) => Effect::Harmless,
             SYS_mmap if fourth & MAP_SHARED == 0 || third & PROT_WRITE == 0 => Effect::Input,
+            SYS_lseek if [SEEK_SET, SEEK_CUR].contains(&third) => Effect::Harmless,
             SYS_open if only_reads(second) => Effect::Input,
             SYS_openat if only_reads(third) => Effect::Input,
             SYS_fcntl if [F_GETFD, F_SETFD, F_GETFL, F_DUPFD, F_DUPFD_CLOEXEC].contains(&second) => Effect::Harmless,
-            SYS_ioctl if [TCGETS, TCGETS2, TIOCGWINSZ, FIOCLEX, FIONCLEX].contains(&(second as u32).into()) => {
+            SYS_ioctl
+                if [TCGETS, TCGETS2, TIOCGWINSZ, FIOCLEX, FIONCLEX, FIONBIO].contains(&(second as u32).into()) =>
+            {
                 Effect::Harmless
             }
             SYS_ioctl if second as c_ulong == FIONREAD => Effect::Input,

@@ -6,6 +6,8 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst, compiler_fence};
 
+use crate::Excuse;
+
 /// From the thread pointer.
 pub const OFFSET: usize = 0x38;
 /// The values of the selector.
@@ -24,7 +26,7 @@ pub struct Thread {
     pub is_foreign: Cell<bool>,
     /// It is foreign, and is not waiting.
     pub is_running: Cell<bool>,
-    pub is_loading: Cell<bool>,
+    pub excuse: Cell<Excuse>,
     /// How far its last reading was behind the truth, having been replayed, and of which clock.
     pub lags_wall_clock: Cell<bool>,
     pub lag_ns: Cell<i64>,
@@ -56,13 +58,13 @@ impl Thread {
         self.is_claimed.set(false);
         self.is_foreign.set(is_foreign);
         self.is_running.set(is_running);
-        self.is_loading.set(false);
+        self.excuse.set(Excuse::None);
         self.lag_ns.set(0);
         self.selector.store(BLOCK, SeqCst);
     }
 
     pub fn is_excused(&self) -> bool {
-        self.is_claimed.get() || self.is_loading.get()
+        self.is_claimed.get() || self.excuse.get() > Excuse::Inputs
     }
 
     pub fn leave(&self) {

@@ -8,11 +8,12 @@ use super::stubs::{self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, SET
 use super::thread::Thread;
 use super::threads::{self, Start};
 use super::{deadlines, descriptors, side_stack, signals, table};
-use crate::hooks::{BEFORE_OUTSIDE_CHANGE, OBSERVER};
-use crate::{Effect, Syscall, Verdict, report};
+use crate::hooks::{BEFORE_OUTSIDE_CHANGE, OBSERVER, REWRITER};
+use crate::{Effect, Excuse, Syscall, Verdict, report};
 
 /// In a signal's details.
 const OF_DISPATCH: c_int = 2;
+const REWRITTEN_PATH_BYTES: usize = 256;
 const ARGUMENTS: [c_int; 6] = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9];
 
 enum Outcome {
@@ -100,33 +101,64 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
 
 /// Calls the hooks. The error is the call's result, if it is not to be made.
 fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result<Duties, i64> {
-    let is_suspect = effect != Effect::Harmless && !call.is_claimed;
-    let before_change = BEFORE_OUTSIDE_CHANGE.get().filter(|_| is_suspect && effect == Effect::Change);
-    let (names_file, if_unknown) = (table::names_file(call), if is_suspect { NOTE } else { 0 });
-    if !names_file && before_change.is_none() {
-        return Ok(if_unknown);
+    let (thread, names_file) = (Thread::current(), table::names_file(call));
+    if !names_file && effect == Effect::Harmless && call.processes().is_empty() {
+        return Ok(0);
     }
     let ask = || {
+        if call.number == libc::SYS_close_range {
+            descriptors::judge(call, || {}); // The rewriter may close some of them itself.
+        }
+        let (mut rewritten, mut buffer) = (*call, [0; REWRITTEN_PATH_BYTES]);
+        REWRITER.get().inspect(|rewrite| rewrite(&mut rewritten, &mut buffer));
+        let (is_rewritten, call) = (rewritten.arguments != call.arguments, &rewritten);
         let observer = OBSERVER.get().filter(|_| names_file);
         let observed = observer.map_or(Verdict::Unknown, |observer| observer.before(call));
         if let Verdict::Answer(result) = observed {
             return Err(result);
         }
         let listener = observer.filter(|observer| observer.wants_result(call));
-        let duties = match (observed, descriptors::judge(call)) {
-            (_, Verdict::Answer(result)) => {
-                listener.inspect(|observer| observer.after(call, result));
-                return Err(result);
+        let answer = |result| {
+            listener.inspect(|observer| observer.after(call, result));
+            Err(result)
+        };
+        let before_repeatable = || {
+            if !call.is_claimed && observed == Verdict::Unknown {
+                report::count_one();
+                BEFORE_OUTSIDE_CHANGE.get().inspect(|hook| hook());
             }
+        };
+        let duties = match (observed, descriptors::judge(call, before_repeatable)) {
+            (_, Verdict::Answer(result)) => return answer(result),
             (Verdict::Unknown, Verdict::Unknown) => {
-                before_change.inspect(|hook| hook());
-                if_unknown
+                handle_unknown(call, if is_rewritten { call.effect() } else { effect }, thread)
             }
             _ => 0,
         };
+        if is_rewritten {
+            (duties & NOTE != 0).then(|| report::note(call));
+            // SAFETY: it is the program's own call, as the engine would have it.
+            return answer(unsafe { call.perform() });
+        }
         Ok(duties | if listener.is_some() { OBSERVE } else { 0 })
     };
     side_stack::run(context, ask).unwrap_or(Err(-libc::ENOMEM as i64))
+}
+
+fn handle_unknown(call: &Syscall, effect: Effect, thread: &Thread) -> Duties {
+    let is_change = || effect == Effect::Change && !descriptors::only_reads_file(call);
+    match thread.excuse.get() {
+        _ if effect == Effect::Harmless || thread.is_claimed.get() => return 0,
+        Excuse::All => return 0,
+        Excuse::Loading => {
+            is_change().then(report::count_one);
+            return 0;
+        }
+        Excuse::Inputs if !is_change() => return 0,
+        Excuse::Inputs | Excuse::None => {}
+    }
+    BEFORE_OUTSIDE_CHANGE.get().filter(|_| is_change()).inspect(|hook| hook());
+    NOTE
 }
 
 /// The stub is about to make the call.

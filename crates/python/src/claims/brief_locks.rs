@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{arch::naked_asm, process, ptr};
 
-use super::detours::{divert, path_of};
+use super::detours::{divert, path_of, programs_syscall};
 use super::{CLAIMANT_PID, with_locked};
 use crate::noise::writes;
 
@@ -53,7 +53,7 @@ extern "C" fn enter<const CALL: c_long>() {
 
 extern "C" fn handle<const CALL: c_long>(descriptor: i32, command: i32, argument: usize, caller: usize) -> c_long {
     // SAFETY: this is all that the function would have done with its arguments.
-    let outcome = unsafe { libc::syscall(CALL, descriptor, command, argument) };
+    let outcome = unsafe { programs_syscall()(CALL, descriptor, command, argument) };
     let is_exclusive = || match (CALL, command) {
         (libc::SYS_flock, _) => command & libc::LOCK_EX != 0,
         (_, libc::F_SETLK | libc::F_SETLKW | libc::F_OFD_SETLK | libc::F_OFD_SETLKW) => {

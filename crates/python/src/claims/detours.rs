@@ -5,6 +5,7 @@
 
 use std::ffi::{CStr, c_long};
 use std::io::{Cursor, Write};
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{mem::MaybeUninit, process, ptr, slice};
 
@@ -17,7 +18,30 @@ use super::{CLAIMANT_PID, CLAIMS, with_locked};
 
 type Arguments = [usize; 4];
 
+/// The C library's own. The engine's goes past the net, and these are the program's calls.
+pub fn programs_syscall() -> unsafe extern "C" fn(c_long, ...) -> c_long {
+    static FOUND: OnceLock<usize> = OnceLock::new();
+    // SAFETY: that is the name of a function of this type.
+    unsafe {
+        std::mem::transmute(
+            *FOUND.get_or_init(|| find(c"syscall").map_or(libc::syscall as *const () as usize, |it| it.addr().get())),
+        )
+    }
+}
+
+fn find(name: &CStr) -> Option<ptr::NonNull<libc::c_void>> {
+    // SAFETY: both names end with a NUL, and nothing is loaded.
+    let found = unsafe {
+        let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+        libc::dlsym(ptr::NonNull::new(library)?.as_ptr(), name.as_ptr())
+    };
+    #[cfg(target_env = "gnu")]
+    let found = crate::noise::past_stub(found);
+    ptr::NonNull::new(found)
+}
+
 pub fn install() {
+    programs_syscall();
     divert(c"write", handle::<SYS_write> as *const ());
     divert(c"writev", handle::<SYS_writev> as *const ());
     divert(c"pwrite64", handle::<SYS_pwrite64> as *const ());
@@ -34,15 +58,10 @@ pub fn divert(name: &CStr, handler: *const ()) -> Option<()> {
     const BRANCH_TARGET: [u8; 4] = [0xf3, 0x0f, 0x1e, 0xfa];
     const JUMP: u8 = 0xe9;
     const JUMP_BYTES: usize = 5;
-    // SAFETY: both names end with a NUL, nothing is loaded, and a function's code can be read.
-    let start = unsafe {
-        let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
-        let found = libc::dlsym(ptr::NonNull::new(library)?.as_ptr(), name.as_ptr());
-        #[cfg(target_env = "gnu")]
-        let found = crate::noise::past_stub(found);
-        let function = ptr::NonNull::new(found)?;
-        function.addr().get() + if function.cast::<[u8; 4]>().read() == BRANCH_TARGET { 4 } else { 0 }
-    };
+    let function = find(name)?;
+    // SAFETY: a function's code can be read.
+    let start =
+        unsafe { function.addr().get() + if function.cast::<[u8; 4]>().read() == BRANCH_TARGET { 4 } else { 0 } };
     let distance = handler.addr().wrapping_sub(start + JUMP_BYTES).cast_signed();
     let jump = [&[JUMP][..], &i32::try_from(distance).ok()?.to_le_bytes()].concat();
     let memory = open("/proc/self/mem", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
@@ -52,7 +71,7 @@ pub fn divert(name: &CStr, handler: *const ()) -> Option<()> {
 /// It may be running in a signal's handler. Only the call itself sets `errno`.
 extern "C" fn handle<const CALL: c_long>(first: usize, second: usize, third: usize, fourth: usize) -> c_long {
     // SAFETY: this is all that the function would have done with its arguments.
-    let call = || unsafe { libc::syscall(CALL, first, second, third, fourth, 0_usize) };
+    let call = || unsafe { programs_syscall()(CALL, first, second, third, fourth, 0_usize) };
     let is_file = || {
         let status = descriptor(first).and_then(|it| fstat(it).ok());
         status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file() && it.st_nlink > 0)

@@ -32,6 +32,13 @@ pub fn read_native_clock(Reading { site, now_ns, is_in_a_row }: Reading) -> i64 
     recorder().map_or(now_ns, |it| it.read_native_clock(Site(site), now_ns, is_in_a_row))
 }
 
+/// A signal's handler may have interrupted the engine, whose lock this needs.
+pub fn await_saved_order() {
+    if let Some(session) = WORKER.get().filter(|_| !upwell_interpose::is_in_handler()) {
+        client::Worker(session).await_saved_order();
+    }
+}
+
 /// None in a driver.
 fn recorder() -> Option<client::Recorder<'static>> {
     let session = WORKER.get().map(Arc::as_ref);
@@ -126,11 +133,6 @@ impl Recorder {
     #[staticmethod]
     fn note_unrecorded() {
         client::Recorder::note_unrecorded()
-    }
-
-    #[staticmethod]
-    fn note_write(size_bytes: usize) {
-        client::Recorder::note_write(size_bytes)
     }
 
     #[staticmethod]

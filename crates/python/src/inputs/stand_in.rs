@@ -78,8 +78,10 @@ impl StandIn {
 
     #[pyo3(signature = (*args, **keywords))]
     fn __call__(&self, args: &Bound<PyTuple>, keywords: Option<&Bound<PyDict>>) -> PyResult<Py<PyAny>> {
-        self.guard.iter().try_for_each(|guard| guard.get().ensure(args.py()))?;
-        crate::host::call_or_stay(self.function.bind(args.py()), args, keywords).map(Bound::unbind)
+        crate::noise::excuses::with(upwell_interpose::Excuse::Inputs, || {
+            self.guard.iter().try_for_each(|guard| guard.get().ensure(args.py()))?;
+            crate::host::call_or_stay(self.function.bind(args.py()), args, keywords).map(Bound::unbind)
+        })
     }
 
     fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {

@@ -1,26 +1,13 @@
-//! Notices that native code sends a message or a signal, neither of which the kernel counts as a write.
+//! Notices that native code sends its own process a signal that will end it.
 
 use std::ffi::c_int;
-use std::ops::Range;
-use std::sync::OnceLock;
 use std::{mem, process, ptr};
 
-use upwell_client::{footprint, last_words};
-
-/// What is sent by Python's own sockets is seen to in Python.
-pub static SOCKET_MODULES_CODE: OnceLock<Range<usize>> = OnceLock::new();
-
-pub fn handle_send(caller: usize) {
-    if !SOCKET_MODULES_CODE.get().is_some_and(|code| code.contains(&caller)) {
-        footprint::note_act();
-    }
-}
+use upwell_client::last_words;
 
 pub fn handle_kill(pid: libc::pid_t, signal: c_int) {
     if pid as u32 == process::id() {
         handle_own_signal(signal);
-    } else if signal != 0 {
-        footprint::note_act();
     }
 }
 

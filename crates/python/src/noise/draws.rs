@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 use pyo3::ffi;
-use upwell_client::footprint;
+use upwell_interpose::Syscall;
 
 use super::{acts, former_pids, guard, pipes, reads, writes};
 use crate::files::notes;
@@ -58,7 +58,6 @@ pub enum Function {
     Dup,
     ChangeFolder,
     Read,
-    Send,
     Kill,
     Raise,
     /// One whose every call is a draw.
@@ -82,18 +81,19 @@ pub fn is_ignored() -> bool {
 /// Runs just ahead of the function itself. It leaves `errno` alone.
 #[allow(dead_code, reason = "as for `Function`")]
 pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], caller: usize) {
-    spare_engines_descriptors(function, arguments);
+    if !upwell_interpose::is_up() || matches!(function, Function::Adopt) {
+        spare_engines_descriptors(function, arguments);
+    }
     match function {
         // The engine logs what it changes, and is ignored meanwhile.
         Function::ChangeFolder if !is_ignored() => {
             if writes::holds_lock() && is_pythons_thread() {
                 writes::handle_close();
             }
-            return footprint::note_act();
+            return;
         }
         _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
         Function::Read | Function::Adopt => return pipes::note_read(arguments[0] as c_int),
-        Function::Send if !is_ignored() => return acts::handle_send(caller),
         Function::Kill => {
             former_pids::translate_pid(&mut arguments[0]);
             return acts::handle_kill(arguments[0] as c_int, arguments[1] as c_int);
@@ -149,6 +149,19 @@ fn is_pythons_thread() -> bool {
     !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null()
 }
 
+/// For a call that the net has caught, however it was made.
+pub fn rewrite(call: &mut Syscall, buffer: &mut [u8]) {
+    former_pids::translate(call, buffer);
+    let function = match call.number {
+        libc::SYS_close => Function::Close,
+        libc::SYS_close_range => Function::CloseRange,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_dup2 | libc::SYS_dup3 => Function::Dup,
+        _ => return,
+    };
+    spare_engines_descriptors(function, &mut call.arguments);
+}
+
 fn spare_engines_descriptors(function: Function, arguments: &mut [usize; 6]) {
     let (function, arguments) = match (function, arguments[0] as c_long) {
         (Function::Syscall, libc::SYS_close) => (Function::Close, &mut arguments[1..]),
@@ -171,9 +184,6 @@ fn spare_engines_descriptors(function: Function, arguments: &mut [usize; 6]) {
 fn handle_open(path: usize, flags: c_int) -> u8 {
     let Some(path) = text_at(path) else { return 0 };
     let is_write = flags & libc::O_ACCMODE != libc::O_RDONLY;
-    if is_write && path != c"/dev/null" {
-        footprint::note_act(); // It may leave the file empty, or write to it by a map.
-    }
     let is_update = is_write && writes::note(path, flags & libc::O_TRUNC != 0);
     if is_update || [c"/dev/urandom", c"/dev/random"].contains(&path) { MADE_NOISE } else { 0 }
 }

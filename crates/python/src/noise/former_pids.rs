@@ -7,6 +7,9 @@ use std::process;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use upwell_interpose::Syscall;
+
+const PATH_BYTES: usize = 128;
 
 /// The last place is overwritten once they are all taken.
 static FORMER: [AtomicU32; 64] = [const { AtomicU32::new(0) }; 64];
@@ -15,7 +18,7 @@ static COUNT: AtomicUsize = AtomicUsize::new(0);
 static PRESENT: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
-    static PATH: RefCell<[u8; 128]> = const { RefCell::new([0; 128]) };
+    static PATH: RefCell<[u8; PATH_BYTES]> = const { RefCell::new([0; PATH_BYTES]) };
 }
 
 pub fn note(pid: u32) {
@@ -40,13 +43,23 @@ pub fn translate_pid(argument: &mut usize) {
 pub fn translate_path(argument: &mut usize) -> Option<()> {
     (COUNT.load(Relaxed) > 0 && *argument != 0).then_some(())?;
     // SAFETY: the function that is about to be called takes it for a C string.
-    let path = unsafe { CStr::from_ptr(*argument as *const _) }.to_str().ok()?;
-    let (pid, rest) = path.strip_prefix("/proc/")?.split_once('/')?;
-    let pid = present(pid.parse().ok()?)?;
-    PATH.with(|buffer| {
-        let mut buffer = buffer.try_borrow_mut().ok()?;
-        write!(Cursor::new(&mut buffer[..]), "/proc/{pid}/{rest}\0").ok()?;
-        *argument = buffer.as_ptr().expose_provenance();
-        Some(())
-    })
+    let path = unsafe { CStr::from_ptr(*argument as *const _) };
+    PATH.with(|buffer| translate_into(path, &mut buffer.try_borrow_mut().ok()?[..], argument))
+}
+
+/// The same for a call that the net has caught.
+pub fn translate(call: &mut Syscall, buffer: &mut [u8]) -> Option<()> {
+    (COUNT.load(Relaxed) > 0).then_some(())?;
+    call.processes().iter().for_each(|place| translate_pid(&mut call.arguments[*place]));
+    let (argument, mut path) = (&mut call.arguments[call.path()?], [0; PATH_BYTES]);
+    let length = upwell_interpose::read_memory(*argument, &mut path);
+    translate_into(CStr::from_bytes_until_nul(&path[..length]).ok()?, buffer, argument)
+}
+
+fn translate_into(path: &CStr, buffer: &mut [u8], argument: &mut usize) -> Option<()> {
+    let path = path.to_str().ok()?.strip_prefix("/proc/")?;
+    let (pid, rest) = path.split_at(path.find('/').unwrap_or(path.len()));
+    write!(Cursor::new(&mut *buffer), "/proc/{}{rest}\0", present(pid.parse().ok()?)?).ok()?;
+    *argument = buffer.as_ptr().expose_provenance();
+    Some(())
 }

@@ -3,10 +3,10 @@
 mod acts;
 mod addresses;
 mod draws;
-#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
-mod filter;
+pub mod excuses;
 mod former_pids;
 pub mod guard;
+mod ids;
 mod net;
 mod pipes;
 mod reads;
@@ -115,8 +115,8 @@ impl Noise {
     }
 
     #[staticmethod]
-    fn start_net(is_heeded: bool) {
-        net::start(is_heeded);
+    fn start_net(heeds_threads: bool) {
+        net::start(heeds_threads);
     }
 
     #[staticmethod]
@@ -140,19 +140,8 @@ impl Noise {
     }
 
     #[staticmethod]
-    fn begin_filter(_is_wanted: bool) {
-        #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
-        if upwell_interpose::is_up() {
-            upwell_client::footprint::note_unrecorded(); // A thread can have only one dispatch.
-        } else {
-            filter::begin(_is_wanted);
-        }
-    }
-
-    #[staticmethod]
-    fn end_filter() {
-        #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
-        filter::end();
+    fn watch_id(is_users: Bound<PyAny>) -> PyResult<()> {
+        ids::watch(is_users)
     }
 
     #[staticmethod]
@@ -181,8 +170,18 @@ impl Noise {
     }
 
     #[staticmethod]
-    fn set_loading(is_loading: bool) -> bool {
-        upwell_interpose::set_loading(is_loading)
+    fn set_excuse(excuse: usize) -> usize {
+        upwell_interpose::set_excuse(excuses::ALL_KINDS[excuse]) as usize
+    }
+
+    #[staticmethod]
+    fn excused(function: Py<PyAny>, excuse: usize) -> excuses::Excused {
+        excuses::Excused(function, excuses::ALL_KINDS[excuse])
+    }
+
+    #[staticmethod]
+    fn mark_as_recorded(descriptor: i32, with_writes: bool) {
+        upwell_interpose::mark_as_recorded(descriptor, with_writes);
     }
 
     #[staticmethod]

@@ -9,23 +9,25 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::ffi;
 
-/// What the net notes counts as noise. That makes a replay of unknown libraries right, at the cost of an image with
-/// each such output. It is off until the stand-ins claim all their calls: see `journal/the-net.md`.
-static IS_HEEDED: AtomicBool = AtomicBool::new(false);
+/// A native library's thread that has run counts as noise. That makes a replay right whatever such threads have raced for.
+/// But JAX and Arrow use theirs in every call, so it is off unless there are cuts: see `journal/the-net.md`.
+static HEEDS_THREADS: AtomicBool = AtomicBool::new(false);
 
 pub fn take() -> bool {
-    IS_HEEDED.load(Relaxed) && upwell_interpose::take()
+    upwell_interpose::take() | (upwell_interpose::take_threads() && HEEDS_THREADS.load(Relaxed))
 }
 
 pub fn prepare(installed: &[OsString]) -> io::Result<()> {
     let installed: Vec<_> = installed.iter().map(|folder| folder.as_bytes()).collect();
     upwell_snapshot::ON_RESTORED_THREAD.get_or_init(|| upwell_interpose::arm);
+    upwell_interpose::set_rewriter(super::draws::rewrite);
     upwell_interpose::set_clock_recorder(crate::inputs::read_native_clock);
     upwell_interpose::prepare((ffi::Py_IsInitialized as *const ()).addr(), &installed)
 }
 
-pub fn start(is_heeded: bool) {
-    IS_HEEDED.store(is_heeded, Relaxed);
+pub fn start(heeds_threads: bool) {
+    HEEDS_THREADS.store(heeds_threads, Relaxed);
+    upwell_interpose::set_before_outside_change(crate::inputs::await_saved_order);
     upwell_interpose::start();
 }
 
@@ -33,6 +35,7 @@ pub fn start(is_heeded: bool) {
 pub fn trace(descriptor: RawFd, signal: c_int) {
     static TARGET: OnceLock<(RawFd, c_int)> = OnceLock::new();
     TARGET.get_or_init(|| (descriptor, signal));
+    upwell_interpose::mark_as_output(descriptor);
     upwell_interpose::set_listener(|cause| {
         let (Some(&(descriptor, signal)), mut line) = (TARGET.get(), io::Cursor::new([0; 64])) else { return };
         _ = writeln!(line, "Noise: {cause}");

@@ -9,9 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{mem, ptr, slice};
 
-use super::acts::SOCKET_MODULES_CODE;
 use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
-use super::filter::ENGINES_CODE;
 
 const C: &CStr = c"libc.so.6";
 const CPP: &CStr = c"libstdc++.so.6";
@@ -46,7 +44,7 @@ macro_rules! stub {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 46] = [
+static STUBS: [Stub; 42] = [
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
@@ -83,10 +81,6 @@ static STUBS: [Stub; 46] = [
     stub!(C, c"recv", Read),
     stub!(C, c"recvfrom", Read),
     stub!(C, c"recvmsg", Read),
-    stub!(C, c"send", Send),
-    stub!(C, c"sendto", Send),
-    stub!(C, c"sendmsg", Send),
-    stub!(C, c"sendmmsg", Send),
     stub!(C, c"kill", Kill),
     stub!(C, c"raise", Raise),
     stub!(C, c"arc4random", Generator),
@@ -143,13 +137,6 @@ unsafe extern "C" fn rebind_library(library: *mut libc::dl_phdr_info, _: usize, 
             let end = (start + segment.p_filesz as usize) / size_of::<usize>() * size_of::<usize>();
             if (start..end).contains(&(pyo3::ffi::Py_IsInitialized as *const c_void).addr()) {
                 INTERPRETERS_CODE.get_or_init(|| start..end);
-            }
-            if (start..end).contains(&(install as *const c_void).addr()) {
-                ENGINES_CODE.get_or_init(|| start..end);
-            }
-            let name = if library.dlpi_name.is_null() { c"" } else { CStr::from_ptr(library.dlpi_name) };
-            if segment.p_flags & libc::PF_X != 0 && name.to_string_lossy().contains("/_socket.") {
-                SOCKET_MODULES_CODE.get_or_init(|| start..end);
             }
             if segment.p_flags & libc::PF_W == 0 || library_at(start as _) == library_at(install as _) {
                 continue;

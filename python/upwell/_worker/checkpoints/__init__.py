@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from upwell._native import ObjectRef, adopt
+from upwell._native import Noise, ObjectRef, adopt
 from upwell._serialization import custom_reducers
 from upwell._worker import inputs, pytorch, randomness
 from upwell._worker.checkpoints.checkpointer import Checkpointer as Checkpointer
@@ -53,7 +53,7 @@ def explain(error: Exception, why_no_snapshot: str | None) -> str:
         cure += (
             f", or, if that keeps nothing that matters, the class attribute __upwell_stateless__ = [{error.library!r}]"
         )
-    if blames_native_code(error):
+    if blames_native_code(error) and not Noise.has_net():
         caveat = " A clock or entropy that this native code reads itself is not recorded, so a replay reads another."
     if why_no_snapshot is None:
         instead = "so it is saved by snapshots of its process, which are larger and need a like machine to come back on"

@@ -31,7 +31,6 @@ from upwell._worker.inputs import (
     sockets,
     sources,
     thread_names,
-    unlogged,
     wakeups,
     wandb_runs,
 )
@@ -39,7 +38,7 @@ from upwell._worker.inputs import (
 
 def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
-    outside = files, native_files, databases, commands, pools, processes, responses, http_clients, sockets, unlogged
+    outside = files, native_files, databases, commands, pools, processes, responses, http_clients, sockets
     for source in clocks, entropy, gauges, branches, wakeups, completions, queues, *outside, locations, thread_names:
         source.install()
     sources.install()

@@ -23,7 +23,7 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._native import Recorder
-from upwell._recording import recall, record, site_of, unrecorded
+from upwell._recording import excused, recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import (
     branches,
@@ -277,7 +277,7 @@ class _Child:
             if not (asker := outside.asker()):
                 return start(self, *args, **keywords)  # type: ignore[no-any-return]
             request, watch = Request(_site_for(asker[0], options)), _Watch(options)
-            token = request.outcome() if request.is_logged else site_of(entropy.real_urandom(8))
+            token = request.outcome() if request.is_logged else site_of(excused(entropy.real_urandom)(8))
             (trace,) = recall(token) or (None,)
             child = _Child(token, watch, trace)
             if isinstance(options.get("stdin"), _Pipe):
@@ -486,7 +486,7 @@ class _Pipe:
 
     def close(self) -> None:
         self._catch_up()
-        self._pipe.close()
+        excused(self._pipe.close)()
         if Recorder.is_recording():
             self._child.note_progress()
 

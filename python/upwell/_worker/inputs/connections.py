@@ -9,6 +9,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from upwell._recording import Excuse, excused
 from upwell._worker.inputs import outside, sites, sqlite_functions
 
 _OPTIONS = "timeout", "detect_types", "isolation_level", "check_same_thread", "factory", "cached_statements", "uri"
@@ -75,6 +76,7 @@ class Connection(_sqlite3.Connection):
             if slots:
                 self._setup.obstacle, self._setup.is_closed = "__init__", False
 
+    @excused
     def close(self) -> None:
         super().close()
         self._setup.is_closed = True
@@ -120,7 +122,7 @@ def options_of(args: tuple[Any, ...], keywords: dict[str, Any]) -> dict[str, Any
 
 def connect(real: Callable[..., Any], database: Any, options: dict[str, Any], kind: type[Connection]) -> Any:
     dice = Dice()
-    connection = dice.open(lambda: real(database, factory=kind, **options))
+    connection = excused(dice.open, Excuse.LOADING)(lambda: real(database, factory=kind, **options))
     connection._setup = Setup(database, options, dice)
     return connection
 

@@ -26,7 +26,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._native import Recorder
-from upwell._recording import recall, record, site_of
+from upwell._recording import excused, recall, record, site_of, with_excused_methods
 from upwell._worker.inputs import branches, datagrams, entropy, outside, repeats, responses, sites
 from upwell._worker.inputs.outside import Request
 from upwell._worker.overlap.spawning import here
@@ -72,6 +72,7 @@ class _Answer(NamedTuple):
     """None is the closing."""
 
 
+@with_excused_methods
 class _Conversation:
     """One that is live."""
 
@@ -200,6 +201,7 @@ class _Conversation:
         return self._sent_bytes > 0 and (has_read or not any(it & POLLIN for it in ready))
 
 
+@with_excused_methods
 class _Replay(_Conversation):
     def __init__(self, address: Any, answers: list[_Answer], facts: dict[Any, Any], inner: list[Any]) -> None:
         self.thread, self._address, self._facts, self.inner = threading.get_ident(), address, facts, inner
@@ -357,7 +359,7 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     outside.save_news()
     _open[id(sock)] = _Conversation(functools.partial(_log, request, site), site)
     try:
-        return _raw.connect(sock, address)
+        return excused(_raw.connect)(sock, address)
     except BlockingIOError:
         raise
     except OSError as error:
@@ -385,6 +387,7 @@ def _log(request: Request, site: int, entry: Any) -> None:
         record(site ^ _WAS_SILENT, None)
 
 
+@excused
 def _held_by_client(frame: FrameType | None, sock: Any) -> Any:
     """Another connection of the library's object that is making this one, as FTP has for its commands."""
     while frame and frame.f_globals.get("__name__") == "socket":
@@ -407,6 +410,7 @@ def _connect_inner(outer: _Conversation | None, sock: Any, address: Any) -> None
     if outer and not isinstance(outer, _Replay):
         outer.inner.append(None)
         _open[id(sock)] = _Conversation(functools.partial(outer.keep_inner, len(outer.inner) - 1))
+        return excused(_raw.connect)(sock, address)
     _raw.connect(sock, address)
 
 
@@ -517,7 +521,7 @@ def follow(cls: Any) -> None:
                 if it := of(self):
                     it.close(self)
             finally:
-                real(self)
+                excused(real)(self)
 
         return close
 

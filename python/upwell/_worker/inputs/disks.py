@@ -20,7 +20,7 @@ from stat import S_ISDIR
 
 from upwell._native import Recorder, birth_ns
 from upwell._process import process
-from upwell._recording import recall, record, site_of, unrecorded
+from upwell._recording import excused, recall, record, site_of, unrecorded
 from upwell._worker.inputs import native_reads
 
 Disk = tuple[int, ...]
@@ -42,6 +42,7 @@ _remade: dict[str, str] = {}
 _put_back: set[str] = set()
 
 
+@excused
 def disk_of(path: str) -> Disk:
     folder = path.rstrip(os.sep) or os.sep
     while folder != os.path.dirname(folder):
@@ -143,6 +144,7 @@ def _is_within(path: str, others: Iterable[str]) -> bool:
     return any(f"{os.path.normpath(path)}{os.sep}".startswith(each + os.sep) for each in others)
 
 
+@excused
 def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool = False) -> None:
     path, site = os.path.normpath(path), site_of("removal", token)
     step = branch.step if (branch := Recorder.branch()) else None
@@ -172,6 +174,7 @@ def _begin_to_remake(path: str) -> None:
                 close(open_for_real(flag, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600))
 
 
+@excused
 def note_removal(path: str, *, is_move: bool) -> None:
     """Before it is made. Others may write to the name of a file that is moved, unless that is a temporary one."""
     site, is_temporary, _ = _creations.pop(os.path.normpath(path), (0, False, None))
@@ -187,6 +190,7 @@ def forget(path: str) -> None:
             os.remove(_remade.pop(each))
 
 
+@excused
 def exists(path: str) -> bool:
     try:
         lstat(path)
@@ -208,6 +212,7 @@ def is_folder(path: str) -> bool:
         return False
 
 
+@excused
 def sync(file: str | int) -> None:
     """The log must not say that a change was made while a power cut could still undo it."""
     if Recorder.is_durable():
@@ -244,6 +249,7 @@ def note_restore(put_back: list[str]) -> None:
     note_put_back(put_back)
 
 
+@excused
 def absent(path: str) -> list[str]:
     """What must be made for it to exist, or was by an earlier restore."""
     with contextlib.suppress(OSError):

@@ -12,14 +12,14 @@ from collections.abc import Iterator
 from typing import Any
 
 from upwell._native import Noise, Recorder
-from upwell._recording import pause
+from upwell._recording import excused, pause
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import room, sites
 from upwell.exceptions import OutOfDiskError
 
 _SEED_BYTES = 32
 
-real_urandom = os.urandom
+real_urandom = excused(os.urandom)
 _inherited: tuple[bytes, Iterator[int]] | None = None
 """In a step's forked child, which can record nothing: a seed that is recorded, and the count of draws from it."""
 

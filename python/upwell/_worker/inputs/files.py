@@ -20,7 +20,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._native import Recorder
-from upwell._recording import replayed, site_of, unrecorded
+from upwell._recording import excused, replayed, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import (
     changes,
@@ -211,6 +211,7 @@ def _fresh(descriptor: int) -> int:
     return descriptor
 
 
+@excused
 def open_descriptor(
     frame: FrameType, author: Author, file: Any, flags: int, mode: int = 0o666, dir_fd: int | None = None
 ) -> int:

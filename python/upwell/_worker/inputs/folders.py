@@ -8,7 +8,7 @@ import stat
 from os import fstat, readlink
 from typing import Any
 
-from upwell._recording import unrecorded
+from upwell._recording import excused, unrecorded
 from upwell._worker.inputs import handles, outside
 
 _MAX_PATH_BYTES = 4095
@@ -25,6 +25,7 @@ def placeholder(path: str) -> int:
     return descriptor
 
 
+@excused
 def name_of(descriptor: Any) -> str | None:
     """None unless it is a folder's."""
     with contextlib.suppress(OSError, OverflowError, TypeError):

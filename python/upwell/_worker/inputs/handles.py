@@ -21,9 +21,9 @@ from os import close, fstat, ftruncate, lseek, pread, pwrite, read, write
 from os import open as open_for_real
 from typing import Any, NamedTuple
 
-from upwell._native import Recorder, memory_file
+from upwell._native import Noise, Recorder, memory_file
 from upwell._process import thread
-from upwell._recording import recall, record, site_of, unrecorded
+from upwell._recording import recall, record, site_of, unrecorded, with_excused_methods
 from upwell._worker.inputs import appends, disks, fresh_maps, large_files, maps, markers, outside, owned
 from upwell._worker.inputs.outside import Request, Summary
 
@@ -104,6 +104,7 @@ def note_move(source: str, target: str | None) -> None:
             handle.path = target and os.path.normpath(target) + handle.path[len(source) :]
 
 
+@with_excused_methods
 class Handle:
     def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
         self.descriptor, self.inode = descriptor, fstat(descriptor).st_ino
@@ -323,7 +324,7 @@ class Handle:
         if not self._is_author:
             return self._write_once(data)
         if not self._leaves_out(self.tell(), data):
-            return _write_logged(self.descriptor, data)
+            return write(self.descriptor, data)
         lseek(self.descriptor, len(data), os.SEEK_CUR)
         return len(data)
 
@@ -391,7 +392,7 @@ class Handle:
             if is_append and not self._is_redone:
                 lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
         if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
-            count = _write_logged(self.descriptor, data[:count]) if self._is_redone else count
+            count = write(self.descriptor, data[:count]) if self._is_redone else count
             lseek(self.descriptor, 0 if self._is_redone else count, os.SEEK_CUR)
         else:
             assert request is not None
@@ -399,7 +400,7 @@ class Handle:
             if (is_run := self._is_in_run() and not request.was_begun) and self._is_in_tail(data):
                 request.end(self._written(count := len(data)))
             elif is_run and self._mark(data, has_news=bool(has_news)):
-                count = request.carry_out(lambda: _write_logged(self.descriptor, data), self._written)
+                count = request.carry_out(lambda: write(self.descriptor, data), self._written)
                 outside.save(waits=False)
             else:
                 is_done = request.was_begun and self._was_appended(data, request.intent)
@@ -454,7 +455,7 @@ class Handle:
                     os.removexattr(self.descriptor, name)
 
     def _write_now(self, data: Any) -> int:
-        count = _write_logged(self.descriptor, data)
+        count = write(self.descriptor, data)
         disks.sync(self.descriptor)
         return count
 
@@ -533,6 +534,7 @@ class Handle:
             had_looked = self._has_looked
             self._look(_MAX_EXPOSED_BYTES)
             outside.touch(0 if had_looked and self._is_too_large else self._size_bytes)
+        self._tell_net()
         if not self._is_writable or (self._is_over() and not self.is_lost):
             return self.descriptor
         if self._is_readable:
@@ -639,6 +641,12 @@ class Handle:
         os.dup2(other, self.descriptor, inheritable=os.get_inheritable(self.descriptor))
         self.inode, self._is_real, self._is_copy = fstat(other).st_ino, is_real, False
         self.await_file = None
+        self._tell_net()
+
+    def _tell_net(self) -> None:
+        """What native code does with its number needs no image if a replay would find the same, or make it afresh."""
+        if self._is_exposed and self._step == _current_step() and not self._is_too_large:
+            Noise.mark_as_recorded(self.descriptor, self._is_author)
 
     def _tell(self) -> None:
         if not self._has_told:
@@ -674,17 +682,10 @@ def _read_at(descriptor: int, size_bytes: int, position: int) -> bytes:
     return data
 
 
-def _write_logged(descriptor: int, data: Any) -> int:
-    count = write(descriptor, data)
-    Recorder.note_write(count)
-    return count
-
-
 def _write_at(descriptor: int, data: bytes, position: int) -> None:
     done_bytes = 0
     while done_bytes < len(data):
         done_bytes += pwrite(descriptor, memoryview(data)[done_bytes:], position + done_bytes)
-    Recorder.note_write(done_bytes)
 
 
 def _sight(descriptor: int) -> _Sighting:

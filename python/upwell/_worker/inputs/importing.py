@@ -11,7 +11,7 @@ from typing import Any
 
 from upwell._native import Noise, Recorder
 from upwell._process import process
-from upwell._recording import site_of
+from upwell._recording import Excuse, site_of
 from upwell._worker.inputs import native_reads
 
 
@@ -37,7 +37,8 @@ def install() -> None:
 
     def enter(self: Any) -> None:
         real_enter(self)
-        self.upwell_was_loading = Noise.set_loading(True)
+        self.upwell_excuse = Noise.set_excuse(Excuse.LOADING)
+        Noise.set_excuse(max(self.upwell_excuse, Excuse.LOADING))
         if process.actor and not _importers.ids:  # What an import reads is taken to be its module.
             self.upwell_reads = native_reads.unseen()
             self.upwell_reads.__enter__()
@@ -54,7 +55,7 @@ def install() -> None:
             _importers.ids.pop()
         if hasattr(self, "upwell_reads"):
             self.upwell_reads.__exit__(None, None, None)
-        Noise.set_loading(self.upwell_was_loading)
+        Noise.set_excuse(self.upwell_excuse)
         real_exit(self, *args)
 
     manager.__enter__, manager.__exit__ = enter, leave

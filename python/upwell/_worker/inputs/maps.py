@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 
 from upwell._native import Performer, Recorder, Session, memory_file
 from upwell._process import process, thread
-from upwell._recording import recall, record, site_of, unrecorded
+from upwell._recording import recall, record, site_of, unrecorded, with_excused_methods
 from upwell._worker.inputs import clocks, entropy, fresh_maps, outside
 from upwell._worker.overlap.spawning import here
 
@@ -61,6 +61,7 @@ class _Region(NamedTuple):
     path: str
 
 
+@with_excused_methods
 class _View:
     def __init__(self, region: _Region, content: bytearray) -> None:
         self.region, self.size_bytes, self._content = region, len(content), bytearray(content)

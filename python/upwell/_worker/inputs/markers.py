@@ -19,7 +19,7 @@ from typing import Any
 
 from upwell._native import Branch, Recorder
 from upwell._process import process, thread
-from upwell._recording import recall, record, site_of
+from upwell._recording import excused, recall, record, site_of
 from upwell._worker.inputs import repeats
 
 _MARKER = site_of("marker")
@@ -183,6 +183,7 @@ def around_command() -> Iterator[None]:
             Recorder.save(has_marker=True)
 
 
+@excused
 def _state_of(path: str) -> object:
     """A folder may gain other files, unless it was listed."""
     with contextlib.suppress(OSError, ValueError):

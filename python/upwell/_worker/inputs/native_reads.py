@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from upwell._descriptors import out_of_the_way
 from upwell._native import Noise, Recorder
 from upwell._process import process
-from upwell._worker.imports import reads_noted
+from upwell._recording import Excuse, excused
 
 _WAKE_UP_BYTES = 8
 """The engine itself reads this much at a time, from event counters."""
@@ -49,6 +49,7 @@ class NativeReads:
             self.take_bytes()
             self._counted_bytes -= earlier_bytes
 
+    @excused
     def take_bytes(self) -> int:
         """Since last time."""
         if self._counters is None:
@@ -68,20 +69,19 @@ class NativeReads:
 
 @contextlib.contextmanager
 def openings_ignored() -> Iterator[None]:
-    had_read = Noise.replace_has_read(False)
+    had_read, excuse = Noise.replace_has_read(False), Noise.set_excuse(Excuse.ALL)
     try:
         yield
     finally:
         Noise.replace_has_read(had_read)
+        Noise.set_excuse(excuse)
 
 
 def unseen() -> contextlib.AbstractContextManager[None]:
     """For reads that are no input of the actor's, or whose outcome is recorded."""
     actor = process.actor
-    if actor is None:
-        return reads_noted()
     is_counted = threading.current_thread() is threading.main_thread()
-    return actor.inputs.native_reads.ignored() if is_counted else contextlib.nullcontext()
+    return actor.inputs.native_reads.ignored() if actor and is_counted else contextlib.nullcontext()
 
 
 def _open_counters() -> int | None:

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 from upwell._native import Recorder
 from upwell._process import attached, thread
-from upwell._recording import site_of, unrecorded
+from upwell._recording import site_of, unrecorded, with_excused_methods
 from upwell._worker.inputs import disks, native_reads, outside, owned, repeats, sites, temporary_tables
 from upwell._worker.inputs.outside import Request
 from upwell.exceptions import OutcomeUnknownError
@@ -86,6 +86,7 @@ class Failure:
         return isinstance(other, Failure) and type(other.error) is type(self.error)
 
 
+@with_excused_methods
 class Session:
     """Of one connection."""
 

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import _thread
 import contextlib
+import gc
 import math
 import os
 import select
@@ -18,7 +19,7 @@ from typing import TYPE_CHECKING
 from upwell import _native, _recording
 from upwell._native import Capturer, Noise, OwnFiles, Performer, Recorder, SessionLost
 from upwell._process import process, thread
-from upwell._recording import unrecorded
+from upwell._recording import excused, unrecorded
 from upwell._worker.checkpoints import contents, own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import changes, commands, large_files, locations, made, native_reads
@@ -384,7 +385,8 @@ class Snapshotter:
             return False
         subject, self._is_capturing = _subject(run), True
         self.cuts.pause()
-        self._is_writing = False
+        self._is_writing, was_collecting = False, gc.isenabled()
+        gc.disable()  # Or garbage might close a file that a hook has just listed.
         try:
             with unrecorded(), native_reads.unseen():
                 return self._capture(subject, run, cursor, is_rehearsal)
@@ -393,6 +395,8 @@ class Snapshotter:
             self._decline(subject, run, reason)
             return False
         finally:
+            if was_collecting:
+                gc.enable()
             self._is_capturing = False
             if not self._is_writing:
                 self.cuts.carry_on()
@@ -495,6 +499,7 @@ class Snapshotter:
             stack.pop_all()
             return outcome, file, holdings
 
+    @excused
     def _write(
         self,
         writing: Writing,

@@ -1,0 +1,36 @@
+"""Where the kernel refuses the net, the hooks in the C library are left, and the operator is told."""
+
+import ctypes
+import subprocess
+
+import upwell
+from benchmarks.net_cost import refuse_the_net
+from support import PATIENCE_S
+from upwell._native import Noise
+
+NOTICE = "cannot watch their workers' system calls, since the kernel refuses"
+
+
+@upwell.remote
+class Drawer:
+    def __init__(self):
+        self.draws = []
+
+    def draw(self):
+        ctypes.CDLL(None).getrandom(drawn := ctypes.create_string_buffer(8), 8, 0)
+        self.draws.append(drawn.raw)
+        return Noise.has_net(), self.draws
+
+
+def test_status_says_so_and_a_draw_is_still_noticed(own_cluster):
+    command = own_cluster.command_line("up", "--nodes", 3, "--cpus", 1)
+    subprocess.run(command, preexec_fn=refuse_the_net, check=True, stdout=subprocess.DEVNULL, timeout=PATIENCE_S)
+    assert NOTICE in own_cluster.command("status") and all(node["no_net"] for node in own_cluster.nodes())
+    upwell.init(own_cluster.status()["address"])
+    has_net, first = upwell.get((drawer := Drawer.remote()).draw.remote())
+    upwell.kill(drawer, no_restart=False)
+    assert not has_net and upwell.get(drawer.draw.remote(), timeout=PATIENCE_S)[1][:1] == first
+
+
+def test_status_says_nothing_of_it_elsewhere(shared_cluster):
+    assert NOTICE not in shared_cluster.command("status") and not any(it["no_net"] for it in shared_cluster.nodes())
