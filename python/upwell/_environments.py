@@ -147,3 +147,4 @@ def _record_archive(site: int, archive: bytes) -> None:
         from upwell._worker.inputs import outside
 
         record(site, outside.keep(archive, is_file=True))
+        Recorder.save()  # The folder may be edited long before the step's next call.

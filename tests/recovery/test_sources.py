@@ -136,6 +136,60 @@ def test_workers_get_what_the_driver_imported_though_it_changed_before_any_submi
     assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "[1, 1]\n" + source
 
 
+def test_so_do_a_tasks_children_however_they_are_started(shared_cluster, tmp_path):
+    job = """
+        import multiprocessing, pathlib, joblib, ray, reward
+
+        @ray.remote
+        def ask(method):
+            if method == "loky":
+                return joblib.Parallel(2, backend="loky")([joblib.delayed(reward.bonus)()])[0]
+            with multiprocessing.get_context(method).Pool(1) as pool:
+                return pool.apply(reward.bonus)
+
+        ray.get(ray.remote(reward.bonus).remote())
+        pathlib.Path(reward.__file__).write_text("def bonus():\\n    return 100\\n")
+        print(ray.get([ask.remote(method) for method in ("fork", "spawn", "forkserver", "loky")]))
+    """
+    write(tmp_path, {"job.py": job, "reward.py": "def bonus():\n    return 1\n"})
+    assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "[1, 1, 1, 1]\n"
+
+
+@pytest.mark.parametrize("checkpoint", ["auto", "every_call"])
+def test_an_actor_comes_back_with_what_it_had_loaded_by_a_path_or_reloaded(shared_cluster, tmp_path, checkpoint):
+    job = f"""
+        import importlib.util, os, pathlib, signal, sys, ray
+
+        def write(number):
+            for name in "reward.py", "plug-in.py":
+                pathlib.Path(__file__).with_name(name).write_text(f"def bonus(): return {{number}}")
+
+        @ray.remote(checkpoint={checkpoint!r})
+        class Simulator:
+            def load(self):
+                import reward
+
+                self.reward = importlib.reload(reward)
+                spec = importlib.util.spec_from_file_location("plugin", __file__.replace("job.py", "plug-in.py"))
+                self.plugin = sys.modules["plugin"] = importlib.util.module_from_spec(spec)
+                spec.loader.exec_module(self.plugin)
+                return os.getpid()
+
+            def step(self):
+                return self.reward.bonus(), self.plugin.bonus()
+
+        write(1)
+        simulator = Simulator.remote()
+        write(20)
+        pid = ray.get(simulator.load.remote())
+        write(300)
+        os.kill(pid, signal.SIGKILL)
+        print(ray.get(simulator.step.remote()))
+    """
+    write(tmp_path, {"job.py": job})
+    assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "(20, 20)\n"
+
+
 def test_what_a_driver_submits_after_a_reload_runs_on_the_new_version(shared_cluster, tmp_path):
     job = """
         import importlib, pathlib, ray, reward

@@ -46,7 +46,8 @@ loaded: dict[str, bytes] = {}
 """The source from which each of the user's modules in this process was made."""
 choose: Callable[[str, str, Manner], bytes | None] | None = None
 """Given a module's name and file, returns the source to use in place of the disk's. Drivers and workers differ."""
-on_load: Callable[[str, Manner], None] | None = None
+on_load: Callable[[str, str, bytes, Manner], None] | None = None
+"""Is given the name, the file and the source."""
 
 _folders: set[str] = set()
 """All those above a kept file."""
@@ -66,6 +67,17 @@ def add(layer: Layer) -> None:
     for entry, finder in sys.path_importer_cache.copy().items():
         if type(finder) is not _Finder and isinstance(entry, str) and absolute(entry) in _folders:
             sys.path_importer_cache.pop(entry, None)
+
+
+def inherit(layer: Layer) -> None:
+    """For a worker's child that was not forked."""
+    global choose
+    add(layer)
+    choose = _choose_kept
+
+
+def _choose_kept(_name: str, file: str, manner: Manner) -> bytes | None:
+    return kept_source(file) if manner is Manner.IMPORT and file not in loaded else None
 
 
 def forget() -> None:
@@ -138,7 +150,7 @@ def watch() -> None:
         if manner is not Manner.BY_PATH:
             note(file, source)
         if on_load:
-            on_load(file, manner)
+            on_load(self.name, file, source, manner)
         return code
 
     SourceFileLoader.get_code = get_code  # type: ignore[method-assign,assignment]

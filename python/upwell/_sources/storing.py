@@ -82,9 +82,9 @@ def _choose(name: str, file: str, manner: Manner) -> bytes | None:
     return source
 
 
-def _note_load(file: str, manner: Manner) -> None:
+def _note_load(_name: str, file: str, source: bytes, manner: Manner) -> None:
     """Once a driver has loaded another version on purpose, what it submits runs on that, in other workers."""
-    if manner is Manner.BY_PATH or importer.kept_source(file) in (None, importer.loaded[file]):
+    if manner is Manner.BY_PATH or importer.kept_source(file) in (None, source):
         return
     with _lock:
         if attachment := process.attachment:

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 from upwell import _environments
 from upwell._native import adopt
 from upwell._process import Package, attached
+from upwell._sources import importer
 from upwell._worker.checkpoints import cleanups, library_settings, origins, process_settings
 from upwell._worker.checkpoints.process_settings import Table
 from upwell._worker.inputs import own_modules
@@ -35,7 +36,7 @@ class Groundwork(NamedTuple):
     jax_options: dict[str, Any]
     shelves: list[str]
     """Where the files of its `runtime_env` were."""
-    late_modules: dict[str, bytes] | None = None
+    own_sources: dict[str, bytes] | None = None
     uploads: dict[tuple[Any, ...], tuple[str, bytes]] | None = None
     """The digest and the ID of each folder that it has named in a `runtime_env`."""
 
@@ -51,8 +52,8 @@ class Groundwork(NamedTuple):
             refuse_paths_into(taken, pickled)
         for key, (digest, archive) in (self.uploads or {}).items():
             _environments.uploaded[key] = Package(digest, adopt(archive))
-        if self.late_modules:
-            own_modules.restore(self.late_modules)
+        if self.own_sources:
+            own_modules.restore(self.own_sources)
         for name, value in self.variables.items():
             os.environ.pop(name, None) if value is None else os.environ.update({name: value})
         if self.path is not None:
@@ -83,7 +84,8 @@ def _import(name: str, file: str) -> None:
         if not (spec and spec.loader and f"{name}.".startswith(f"{error.name}.")):
             raise
         sys.modules[name] = importlib.util.module_from_spec(spec)
-        spec.loader.exec_module(sys.modules[name])
+        if not own_modules.run_kept(sys.modules[name], importer.absolute(file)):
+            spec.loader.exec_module(sys.modules[name])
 
 
 class _Setting(NamedTuple):

@@ -4,20 +4,39 @@ from __future__ import annotations
 
 import os
 import sys
-from typing import TYPE_CHECKING
+import zlib
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._objects import value_of
+from upwell._process import process
 from upwell._sources import importer, ownership
 from upwell._sources.importer import Layer, Manner
 from upwell._sources.late import LateModules
-from upwell._worker.inputs import made
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import made, sites
 
 if TYPE_CHECKING:
+    from types import ModuleType
+
     from upwell._process import Attachment, Program
+
+_MAX_NAMELESS = 64
+"""A module that is loaded by its path may never be put in `sys.modules`."""
+_SPAWNERS = "multiprocessing.spawn", "joblib.externals.loky.backend.spawn"
+_INHERITING = """
+import contextlib, sys
+sys.path.append(root)
+with contextlib.suppress(ImportError):  # It may be another installation of Python.
+    from upwell._sources import importer
+    importer.inherit(importer.Layer(*parts))
+"""
 
 _late: LateModules | None = None
 _layers: dict[str, frozenset[str]] = {}
 """The files of each that has been added, by its digest."""
+_unforeseen: dict[str, tuple[str, bytes]] = {}
+"""The file and the compressed source of what an actor has loaded late, anew or by a path, by the module's name."""
+_restored: dict[str, bytes] = {}
 
 
 def enter(attachment: Attachment) -> None:
@@ -33,7 +52,30 @@ def enter(attachment: Attachment) -> None:
             _layers[package.digest] = frozenset(layer.files)
     if _late is None:
         _late, importer.choose = LateModules(program.sources, program.edition), _choose
+        importer.on_load = note_load
         sys.meta_path.append(_late)
+        for spawner in _SPAWNERS:
+            when_imported(spawner, _pass_on_to_children)
+
+
+def _pass_on_to_children(spawner: Any) -> None:
+    """One that is not forked unpickles this before it imports anything of the user's."""
+    real = spawner.get_preparation_data
+
+    def get_preparation_data(*args: Any, **keywords: Any) -> Any:
+        files = (_late.taken if _late else {}) | importer.kept.files
+        layer = importer.kept._replace(files={file: it for file, it in files.items() if not made.is_recent(file)})
+        return real(*args, **keywords) | ({"upwell": _Inheritance(layer)} if layer.files else {})
+
+    sites.replace(spawner, "get_preparation_data", get_preparation_data)
+
+
+class _Inheritance(NamedTuple):
+    layer: Layer
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        root = os.path.dirname(os.path.dirname(ownership.ENGINE_FOLDER))
+        return exec, (_INHERITING, {"root": root, "parts": tuple(self.layer)})
 
 
 def answers_for(file: str) -> bool:
@@ -48,15 +90,32 @@ def is_foreseen(file: str, program: Program) -> bool:
     return is_sent and importer.loaded.get(file) == importer.kept_source(file)
 
 
+def note_load(name: str, file: str, source: bytes, _manner: Manner | None = None) -> None:
+    if (process.actor or not process.task) and not ownership.is_unpacked(file):
+        _unforeseen.pop(name, None)
+        if source != importer.kept_source(file):
+            _unforeseen[name] = file, zlib.compress(source, 1)
+        for gone in [each for each in list(_unforeseen)[:-_MAX_NAMELESS] if each not in sys.modules]:
+            _unforeseen.pop(gone, None)
+
+
 def save() -> dict[str, bytes]:
-    """For an actor's pickle: the late modules."""
-    return _late.taken.copy() if _late else {}
+    """For an actor's pickle: by file, each of its modules that the program's layers do not have as it has."""
+    return _restored | dict(entry for name, entry in _unforeseen.copy().items() if name in sys.modules)
 
 
-def restore(late: dict[str, bytes]) -> None:
-    if _late:
-        _late.taken.update(late)
-        importer.add(Layer(late, {}, set()))
+def restore(sources: dict[str, bytes]) -> None:
+    _restored.update(sources)
+    importer.kept.files.update(sources)
+    importer.add(Layer(sources, {}, set()))
+
+
+def run_kept(module: ModuleType, file: str) -> bool:
+    """For one that had been loaded by its path. Returns whether its source is there."""
+    if (source := importer.kept_source(file)) is not None:
+        importer.note(file, source)
+        exec(compile(source, file, "exec", dont_inherit=True), vars(module))
+    return source is not None
 
 
 def _choose(name: str, file: str, manner: Manner) -> bytes | None:

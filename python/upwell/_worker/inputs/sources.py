@@ -31,7 +31,10 @@ def install() -> None:
         if is_found and is_input and frame and sites.is_by(frame, Author.USER) and not hasattr(self, "upwell_is_past"):
             replayed(site_of("module", name), lambda: self.path)
         source = _past_source(frame, self.path) if is_input else None
-        return real_get_code(self, name) if source is None else self.source_to_code(source, self.path)
+        if source is None:
+            return real_get_code(self, name)
+        own_modules.note_load(self.name, importer.absolute(self.path), source)
+        return self.source_to_code(source, self.path)
 
     def open_code(path: str) -> Any:
         frame: Any = sys._getframe(1)
