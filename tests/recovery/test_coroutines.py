@@ -164,7 +164,7 @@ def test_races_between_refs_threads_timers_and_groups_come_out_the_same(testbed)
 
 
 def test_a_replay_that_awaits_what_never_comes_fails_and_names_the_method(testbed):
-    @remote(on_divergence="fail")
+    @remote(on_divergence="fail", checkpoint="pickle")
     class Moody:
         def __init__(self):
             self.task = asyncio.create_task(never_rest())

@@ -42,6 +42,9 @@ def echo(value):
 class Replayed:
     """It cannot rest in a checkpoint, so all that it does is replayed."""
 
+    __upwell_stateless__ = ()
+    """A class with a hint for its pickles takes no cuts."""
+
     def never_rest(self):
         def wait_for_ever():
             for _ in itertools.count():
