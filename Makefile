@@ -63,11 +63,8 @@ test-pythons: python-tools
 
 test-python-%:
 	build/pythons/$*/bin/python -m pytest -ra --numprocesses $(shell echo $$(( ($(CORES) + 2) / 3 ))) \
-		-m "not alone" $(RECOVERY_TESTS)
+		--dist worksteal -m "not alone" tests/recovery tests/test_bytecode.py tests/test_pythons.py
 
-# PyTorch and JAX would take 5 GB for each.
-RECOVERY_TESTS := tests/recovery tests/test_bytecode.py tests/test_pythons.py --ignore tests/recovery/test_equal_values.py \
-	-k "not torch and not jax"
 RECOVERY_PACKAGES := aiohttp "gymnasium[mujoco]" httpx matplotlib pandas psutil pytest pytest-timeout pytest-xdist \
 	requests scikit-learn
 python-tools: .venv/dev-tools $(OTHER_PYTHONS:%=build/pythons/%/bin/python)
@@ -78,8 +75,10 @@ python-tools: .venv/dev-tools $(OTHER_PYTHONS:%=build/pythons/%/bin/python)
 		--constraint $(PINS) --reinstall-package upwell build/pythons/wheels/*-cp$$(echo $$version | tr -d .)-*.whl \
 		$(RECOVERY_PACKAGES) || exit; done
 
+# PyPI's PyTorch would take 5 GB for each.
 build/pythons/%/bin/python:
-	micromamba create --quiet --yes --prefix $(CURDIR)/build/pythons/$* --channel conda-forge python=$*
+	micromamba create --quiet --yes --prefix $(CURDIR)/build/pythons/$* --channel conda-forge python=$* \
+		"pytorch=*=cpu_generic*" jax "jaxlib=*=cpu*"
 
 # Its wheel, built once from this repository's history, for the tests of upgrades.
 first-release: .venv/build-tools
