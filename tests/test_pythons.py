@@ -1,13 +1,16 @@
-"""A cluster has one minor version of Python, since code is stored and sent as bytecode."""
+"""A cluster runs on any minor version of Python that we claim, but only one, since code travels as bytecode."""
 
+import itertools
 import subprocess
 import sys
+from fractions import Fraction
 from pathlib import Path
 
 import pytest
 
 import upwell
 from support import PATIENCE_S, run_upwell, script
+from upwell._serialization import dumps, loads, received
 
 OURS = "{}.{}".format(*sys.version_info)
 
@@ -49,3 +52,11 @@ def test_a_node_of_another_minor_version_cannot_join(shared_cluster, tmp_path):
     command = script(program, "node", "--dir", tmp_path / "node", "--join", shared_cluster.address, "--key-file", key)
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 1 and f"the cluster runs Python {OURS}, and this is Python 3.99" in done.stderr
+
+
+@pytest.mark.parametrize("arguments", [(), (7,), (-3, 2), (0.5, 1), (2**70,), (Fraction(1, 3), Fraction(1, 2))])
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_counter_is_pickled_on_every_python(arguments):
+    next(counter := itertools.count(*arguments))
+    copy = loads(received(dumps(counter)))
+    assert [next(copy), next(copy)] == [next(counter), next(counter)]

@@ -186,7 +186,7 @@ def test_a_replay_gets_the_same_times_and_draws_from_sqlite():
     assert last[:1] == first and len(set(last)) == 3
     assert abs((first[0][0] - 2440587.5) * 86400 - time.time()) < 3600
     (warning,) = warnings()
-    assert "is in a transaction" in warning
+    assert ("is in a transaction" if sys.version_info >= (3, 11) else "from Python 3.11") in warning
 
 
 class HalfRead:

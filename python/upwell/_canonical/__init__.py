@@ -8,7 +8,9 @@ in memory, bytes that were never written, or a trace of what else the process ha
 from __future__ import annotations
 
 import functools
+import gc
 import importlib
+import itertools
 import sys
 import weakref
 from types import BuiltinMethodType, MethodType, ModuleType
@@ -32,10 +34,18 @@ def reducer_for(kind: type) -> Reducer | None:
         return _reduce_module
     if kind is weakref.WeakSet:
         return _reduce_weak_set
+    if kind is itertools.count and sys.version_info >= (3, 14):
+        return _reduce_count
     if issubclass(kind, set | frozenset):
         is_stock = kind.__reduce__ in (set.__reduce__, frozenset.__reduce__)
         return _reduce_set if is_stock and kind.__reduce_ex__ is object.__reduce_ex__ else None
     return arrays.reducer_for(kind) or (tensors.reducer_for(kind) if "torch" in sys.modules else None)
+
+
+def _reduce_count(counter: Any, _: StandIn) -> Any:
+    """Python 3.14 no longer pickles one. It holds its next value as an object, unless that is a small integer."""
+    *value, step = (it for it in gc.get_referents(counter) if it is not itertools.count)
+    return itertools.count, (value[0] if value else int(repr(counter).removeprefix("count(")[:-1]), step)
 
 
 def _reduce_generator(generator: Any, _: StandIn) -> Any:

@@ -8,6 +8,7 @@ import dataclasses
 import enum
 import functools
 import io
+import itertools
 import mmap
 import os
 import pickle
@@ -266,7 +267,7 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
     """Its reducer, or the name of the pickler's method that is. And whether a library may have sentinels of it."""
     if kind is FunctionType or issubclass(kind, type):
         return "_reduce_definition", False
-    if kind in (ObjectRef, CodeType):
+    if kind in (ObjectRef, CodeType, itertools.count):
         return "_reduce_as_value", False
     if kind is ActorHandle or kind is PendingCalls:
         return _reduce_with_pending_calls, False

@@ -13,6 +13,7 @@ from upwell._recording import replayed, site_of
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import sites
 from upwell._worker.patience import WakingClock
+from upwell._worker.pool_threads import queue_and_initializer
 
 _OF_PIECE = site_of("name of a pool's thread")
 _POOLS = "concurrent.futures.thread", "multiprocessing.pool"
@@ -63,7 +64,7 @@ def _record_name_in_pool() -> None:
         is_pooled = getattr(getattr(self, "_target", None), "__module__", None) in _POOLS
         if not is_pooled or self.ident != threading.get_ident() or not (branch := Recorder.branch()):
             return own
-        _, pool, initializer = (*self._args, None, None, None)[:3]
+        pool, initializer = queue_and_initializer(self)
         if not frame or not _is_in_task() or not sites.is_by(frame, sites.Author.USER) or callable(initializer):
             return own
         if getattr(_told, "question", None) != (question := (branch.step, branch.id, own)):

@@ -25,6 +25,7 @@ from upwell._worker.overlap.spawning import is_executors, run_as
 from upwell._worker.overlap.strands import Strand
 from upwell._worker.overlap.turns import Turns
 from upwell._worker.patience import WakingClock
+from upwell._worker.pool_threads import queue_and_initializer
 
 # These have had no effect for as long as they wait.
 _WAITS = {each.__code__ for each in (threading.Event.wait, threading.Semaphore.acquire, queue.Queue.get)}
@@ -126,7 +127,7 @@ def _frames_of(strand: Strand, tops: dict[int, FrameType]) -> list[Frame]:
     own = stack[places[0] : places[-1] + 1] if places else []
     # These two begin with their wait, so they need only be started again, unless they are past it.
     is_standard = is_executors(strand.thread) or type(strand.thread).run is threading.Timer.run
-    if not own and is_standard and not (is_executors(strand.thread) and strand.thread._args[2]):
+    if not own and is_standard and not (is_executors(strand.thread) and queue_and_initializer(strand.thread)[1]):
         return []
     is_called_directly = bool(own) and stack[places[-1] + 1].f_code.co_name in ("run", "run_in_turns")
     if is_standard or not is_called_directly or len(own) != len(places) or not _can_wait_again(strand, own[0]):
@@ -173,5 +174,5 @@ def _blank_thread(kind: Any, is_over: bool) -> Any:
 def _fill_thread(thread: Any, state: dict[str, Any]) -> None:
     vars(thread).update(state)
     if getattr(thread, "_target", None) is executors._worker:
-        executor, work, *rest = thread._args
-        thread._args = weakref.ref(executor, lambda _: work.put(None)), work, *rest
+        (executor, *rest), (work, _) = thread._args, queue_and_initializer(thread)
+        thread._args = weakref.ref(executor, lambda _: work.put(None)), *rest
