@@ -1067,6 +1067,7 @@ def test_a_tasks_threads_take_locks_and_fill_queues_in_the_same_order_again(test
     once(testbed, work)
 
 
+@pytest.mark.skipif(sys.version_info >= (3, 14), reason="Python itself leaves half of them held")
 def test_an_interrupt_leaves_no_lock_held(testbed):
     @upwell.remote(max_calls=1)
     def count_leaks():
