@@ -82,7 +82,13 @@ def _reduce_without_cache(value: Any, _: StandIn) -> Any:
     if type(state) is dict:
         state = _uncached(state)
     elif type(state) is tuple and state and type(state[-1]) is dict:
-        state = (*state[:-1], attributes) if (attributes := _uncached(state[-1])) else state[:-1]
+        attributes = _uncached(state[-1])
+        if sys.modules["pandas"].__version__.startswith(("1.", "2.")):
+            # These load no state without its attributes, and some of theirs only repeat that the class has None.
+            nothings = {name for name, it in attributes.items() if it is None is getattr(type(value), name, ...)}
+            state = *state[:-1], {name: it for name, it in attributes.items() if name not in nothings}
+        else:
+            state = (*state[:-1], attributes) if attributes else state[:-1]
     return make, arguments, state or None, *rest
 
 
