@@ -795,6 +795,9 @@ class Gate:
     def settle(self, *, is_thorough: bool = False) -> None:
         """Returns once no output is held, or if it `is_thorough` no request at all."""
 
+    def cover(self, waits: bool) -> None:
+        """Has a cut taken. If it `waits`, that has then been saved, or else the chain is known to be behind."""
+
     def may_cut(self) -> bool:
         """Whether the process has nothing left to replay, as far as it knows."""
 
@@ -1219,7 +1222,8 @@ def capture_image(
     any of `leave_threads` are gone. Mappings whose paths contain any of `leave_mappings` cannot be read, but for the
     `copy_ranges` (address and length), which must not change until the image is written. All else is as it was.
     The caller takes the locks of `locked_fds` again, and answers for what the mappings of `updated_files` then show.
-    If it `carries_sockets`, listeners are bound again and connections are reset.
+    If it `carries_sockets`, listeners are bound again and connections are reset. So it is with the inodes of
+    `carried_sockets`.
     """
 
 def claim_file(path: str, *, is_mapped: bool = False, tenure: int | None = None) -> int:

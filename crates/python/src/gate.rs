@@ -103,6 +103,10 @@ impl Gate {
         self.client().settle(&self.session.get().host(py), is_thorough).or_raise()
     }
 
+    fn cover(&self, py: Python, waits: bool) -> PyResult<()> {
+        self.client().cover(&self.session.get().host(py), waits).or_raise()
+    }
+
     fn may_cut(&self) -> PyResult<bool> {
         self.client().may_cut().or_raise()
     }

@@ -58,6 +58,7 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
             "copy_ranges" => options.copy_ranges = ranges(value.extract()?),
             "unchanged_ranges" => options.unchanged_ranges = ranges(value.extract()?),
             "awaits_reference" => options.awaits_reference = value.extract()?,
+            "carried_sockets" => options.carried_sockets = value.extract()?,
             "carries_sockets" => options.carries_sockets = value.extract()?,
             other => return Err(PyTypeError::new_err(format!("images have no option {other}"))),
         }

@@ -1,6 +1,5 @@
-# Bug K13: open.
-# Symptom: "got ActorDiedError, expected"
-"""An async actor runs a server, whose requests are not recorded. Its replay waits for them in vain, and the actor is
+# Bug K13: fixed.
+"""An async actor runs a server, whose requests are not recorded. Its replay waited for them in vain, and the actor was
 dead for good. It should come back with what it was sent."""
 
 import asyncio

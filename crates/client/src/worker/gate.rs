@@ -95,6 +95,16 @@ impl<'a> Gate<'a> {
         exchange.wait(host, Want::Heard(session::Want::Release), None).map(drop)
     }
 
+    /// Has a cut taken. If it `waits`, that has then been saved, or else the chain is known to be behind.
+    pub fn cover(self, host: &impl Host, waits: bool) -> Result<(), Error> {
+        self.0.author.exchange.open()?.session.ask_for_cut();
+        if waits {
+            return self.0.flush(host);
+        }
+        self.0.author.exchange.open()?.speak().ask_for_save();
+        Ok(())
+    }
+
     pub fn may_cut(self) -> Result<bool, Error> {
         Ok(self.0.author.exchange.open()?.session.may_cut())
     }

@@ -55,6 +55,8 @@ pub struct Options<'a> {
     pub unchanged_ranges: Vec<Range<usize>>,
     /// Whether a socket that leads out of the process comes back bound again or reset, rather than is declined.
     pub carries_sockets: bool,
+    /// The inodes of those that do so in any case.
+    pub carried_sockets: Vec<u64>,
 }
 
 impl Options<'_> {

@@ -261,7 +261,9 @@ impl Entry {
             FileType::Socket if field(&self.info(), "scm_fds:").is_none_or(|queued| queued == "0") => {
                 match channels::socket_peer(self.number, self.status.st_ino) {
                     Some((peer, true)) => Ok(Kind::Channel { peer }),
-                    _ if !options.carries_sockets => Err(LEADS_OUT),
+                    _ if !options.carries_sockets && !options.carried_sockets.contains(&self.status.st_ino) => {
+                        Err(LEADS_OUT)
+                    }
                     _ if self.is_joined_to_any(all) => Err("is one of a pair that cannot be joined again as it was"),
                     _ => Socket::read(self.number).map(Kind::Socket).ok_or(LEADS_OUT),
                 }

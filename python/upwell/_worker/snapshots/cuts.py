@@ -29,6 +29,7 @@ from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, outside
 from upwell._worker.snapshots import headers, memory, references, restoring, signals, substitutes
+from upwell._worker.snapshots.servers import Servers
 from upwell._worker.snapshots.writing import CHAIN_TAG, Declined, Header
 
 if TYPE_CHECKING:
@@ -71,6 +72,7 @@ class Cuts:
         self._attachment: Attachment | None = None
         """Of the job whose outputs wait for cuts."""
         self._cutter = Cutter()
+        self._servers: Servers | None = None
         self._bases = references.ChainBases(session)
         self._reference = b""
         self._base_bytes = self._links = 0
@@ -85,8 +87,14 @@ class Cuts:
         """From now on the outputs of this process's job wait for cuts, if it may have any."""
         if self._attachment is None and self._is_allowed() and not self._session.runs_ahead:
             self._attachment = attached()
+            self._servers = self._servers or Servers(self._cover)
             self.ident = self.ident or _thread.start_new_thread(self._serve, ())
             self.gate.arm()
+
+    def _cover(self, waits: bool) -> None:
+        if self._attachment is not None:
+            with unrecorded():
+                self.gate.cover(waits)
 
     def _is_allowed(self) -> bool:
         if process.is_script or self._obstacle():
@@ -233,6 +241,7 @@ class Cuts:
         hooks = [it for it in process.snapshot_hooks if it not in self._at_rest and not hasattr(it, "needs_rest")]
         before = os.getpid(), time.process_time_ns(), time.thread_time_ns(), signals.save_timers()
         options = headers.exclusions([descriptor for hook in hooks for descriptor in hook.before_snapshot()])
+        options["carried_sockets"] = self._servers.inodes() if self._servers else []
         outcome = None
         try:
             outcome = capture(*args, gated=(self.gate, changes), **options)
