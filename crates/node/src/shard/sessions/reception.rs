@@ -269,6 +269,8 @@ impl Reception<'_> {
         let mut batch = requests.into_iter().zip(refusals);
         let Some((Request { op: Op::Cut(cut), .. }, refusal)) = batch.next() else { unreachable!("one comes first") };
         let may_keep = refusal.is_none() && cuts::can_keep(self.desk.ledger, self.desk.executor, session, &cut);
+        // A flush logs nothing, so it would be confirmed before the cut that it waits for had been saved.
+        let (flushes, batch): (Vec<_>, Vec<_>) = batch.partition(|(request, _)| matches!(request.op, Op::Flush));
         let mut flaw = None;
         for (request, refusal) in batch {
             let Desk { ledger, executor, reads, .. } = &mut self.desk;
@@ -285,8 +287,9 @@ impl Reception<'_> {
         }
         blobs.into_iter().for_each(|blob| keeper.let_go(ledger, blob));
         if let Some((number, invalid)) = flaw {
-            self.refuse(cx, session, number, &invalid);
+            return self.refuse(cx, session, number, &invalid);
         }
+        flushes.into_iter().for_each(|(flush, refusal)| self.desk.serve(cx, session, id, false, flush, refusal));
     }
 
     /// A worker's steps are tried again as after a crash, and so only as often as their limits allow.
