@@ -74,7 +74,7 @@ One run with `UPWELL_KILLS=170` made 510 kills, and all were right.
 ## Sockets
 
 A listener is bound again, with its options and its file's mode, and a restore is refused while a living process has the address. A connection gives what had arrived, and is then reset, or ends if its peer had closed it.
-A pair that cannot be joined again as it was is declined. A socket's membership of multicast groups is lost, and nothing sees that. Ordinary images still decline sockets, since a replay may do better than a reset.
+A pair that cannot be joined again as it was is declined. A socket's membership of multicast groups is lost, and nothing sees that. Ordinary images still decline sockets, since a replay may do better than a reset, and so far cuts hold only [a server's](bugs/K13-async-actor-on-a-socket.md#servers).
 
 ## Children: not built
 

@@ -21,14 +21,24 @@ Each send and each receipt on the loop's thread is now recorded (`_worker/overla
 One that is still waiting when the replay ends sends again as many of its last datagrams as had no answer. A send waits for no save, so one of an unanswered call may be made twice, as any datagram may come twice.
 The test is `async_actor_asks_by_datagrams.py`.
 
+## Servers
+
+What clients send is still not recorded. Instead [cuts](../cuts.md#sockets) hold the connections that Python has accepted, and their listeners (`_worker/snapshots/servers.py`). Each send on such a connection waits for a cut to be saved,
+and each receipt asks for one. After a failure the listener is bound again, and open connections are reset. Other sockets still decline cuts: native code's sends are not seen, and a recorded connection is better replayed.
+The tests are `async_actor_serves.py` and `server_is_killed_as_it_answers.py`.
+
+The second at first lost two to four answers in 12 kills. A flush that went with a cut was confirmed ahead of that cut's record. With that mended, three runs of 24 kills lost none.
+
+**Cost.** A cut and a save for each send, so one client on a private node had 143 to 207 answers a second, on a machine with a load of 115. Another run, a minute before, had 6 to 63, for no reason that was found.
+
 ## Still open
 
 An open conversation whose answers differ the second time raises `ConnectionResetError`, though the actor lives. [F12](F12-other-clients.md) says why no engine can resume one.
 
-These are not recorded, so a replay talks again, and is ended if a reply differs or the input never comes ([K51](K51-replay-reorders-async-calls.md)): a server in the actor, a connection to the actor's own child, `loop.sock_recv` on a stream, a thread's blocking socket, and what is
+These are not recorded, so a replay talks again, and is ended if a reply differs or the input never comes ([K51](K51-replay-reorders-async-calls.md)): a server in the actor that is native, has wrapped its sockets in `ssl` or can have no cut, a connection to the actor's own child, `loop.sock_recv` on a stream, a thread's blocking socket, and what is
 received beyond 64 MB between two checkpoints. The actor is warned. TLS that a library does by itself above the transport, as anyio's, has other keys in a replay.
 
-`tests/bugs/checkpoints/async_actor_serves.py` shows it for a server.
+`tests/bugs/checkpoints/async_actor_talks_to_its_child.py` shows it for a child.
 
 A trial had the other thread accept a server's connections, and gave them the same transports. That program was then right. But each answer to a client must wait for its request to be saved, so one client's rate fell from 10,100
 a second to 290. And an actor that asks its own server, which comes back today, died in its replay: one end of that connection was recorded, and the other was not. No image holds a listening socket either, so all that it served would stay in its log.

@@ -1,4 +1,4 @@
-"""A job that serves is sent what no history has, so only a cut can bring it back, and each of its answers waits for one.
+"""A job that serves is sent what no history has, so only a cut can bring it back. Each of its answers waits for one.
 
 Its listeners are then bound again, and its clients find their connections reset. Any other socket still keeps it from
 having cuts: what native code sends is not seen here, and a connection that the job has made is better replayed.
