@@ -16,7 +16,7 @@ could be left to lineage once its worker had loaded a module from a checkout ([C
 
 **How.** As a driver stores a function, it collects the user's modules that it has loaded, their whole packages, and each top-level name that is a word in that code or in
 any source so far (`_sources/collecting.py`). Words, and not a parse, also find `"envs.walker:Walker"`. A guess that is too wide costs bytes, and one that is too narrow falls to the
-table, so neither costs an answer. What is new is a *layer*, a value that the code holds. A loader takes the kept source under the file's own path, and Python's compiled file if the disk still agrees.
+table, so neither costs an answer. What is new is a *layer*, a value that the code holds. One of up to 1 MB is in pieces that fit in the log: as a blob it showed in the object store of programs that had stored nothing, which two tests count on. A loader takes the kept source under the file's own path, and Python's compiled file if the disk still agrees.
 
 A *late* module is offered to the driver's shard, outside any history (`_sources/late.py`, `tables/sources.rs`). It is also an input of the step and part of an actor's pickle, since a detached actor
 can outlast that table. A pickle also has what its actor has reloaded, or loaded by a path.

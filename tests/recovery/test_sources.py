@@ -136,6 +136,18 @@ def test_workers_get_what_the_driver_imported_though_it_changed_before_any_submi
     assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "[1, 1]\n" + source
 
 
+@pytest.mark.parametrize("size_bytes", [200_000, 3_000_000])
+def test_a_large_project_is_kept_too(shared_cluster, tmp_path, size_bytes):
+    job = """
+        import os, ray, table
+
+        os.remove(table.__file__)
+        print(ray.get(ray.remote(lambda: ray.get(ray.remote(max_calls=1)(table.size).remote())).remote()))
+    """
+    write(tmp_path, {"job.py": job, "table.py": f"def size(): return len({os.urandom(size_bytes).hex()!r}) // 2"})
+    assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == f"{size_bytes}\n"
+
+
 def test_so_do_a_tasks_children_however_they_are_started(shared_cluster, tmp_path):
     job = """
         import multiprocessing, pathlib, joblib, ray, reward

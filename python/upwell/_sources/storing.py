@@ -3,20 +3,23 @@
 from __future__ import annotations
 
 import os
+import pickle
 import sys
 import threading
 import time
 from collections.abc import Iterable
 
-from upwell._native import digest
+from upwell._native import Session, digest
+from upwell._objects import value_of
 from upwell._process import Attachment, Package, Sources, process
 from upwell._serialization import dumps
 from upwell._sources import importer
 from upwell._sources.collecting import Collector
-from upwell._sources.importer import Manner
+from upwell._sources.importer import Layer, Manner
 from upwell._sources.late import LateModules
 
 _MAX_LAYERS = 16
+_PIECE_BYTES, _MAX_LOGGED_BYTES = 30 << 10, 1 << 20
 
 
 class _Stored:
@@ -49,10 +52,25 @@ def sources_for(attachment: Attachment, texts: Iterable[bytes]) -> Sources:
             layers = stored.sources.layers
             if stored.is_behind or len(layers) >= _MAX_LAYERS:
                 layers, layer = (), importer.kept
-            stored.is_behind, payload = True, dumps(layer)
-            package = Package(digest(payload).hex(), session.put_code(payload))
+            stored.is_behind = True
+            package = _store(layer, session)
             stored.sources, stored.is_behind = stored.sources._replace(layers=(*layers, package)), False
         return stored.sources
+
+
+def _store(layer: Layer, session: Session) -> Package:
+    """A usual one goes in pieces that fit in the log, so that it needs no room in the object store."""
+    whole = pickle.dumps(tuple(layer))
+    value: object = whole
+    if _PIECE_BYTES < len(whole) <= _MAX_LOGGED_BYTES:
+        value = [session.put_code(dumps(whole[at : at + _PIECE_BYTES])) for at in range(0, len(whole), _PIECE_BYTES)]
+    return Package(digest(dumps(whole)).hex(), session.put_code(dumps(value)))
+
+
+def fetch(package: Package, session: Session) -> Layer:
+    value = value_of(*session.get([package.archive], None))
+    whole = value if isinstance(value, bytes) else b"".join(map(value_of, session.get(value, None)))
+    return Layer(*pickle.loads(whole))
 
 
 def end_program() -> None:

@@ -7,9 +7,8 @@ import sys
 import zlib
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._objects import value_of
 from upwell._process import process
-from upwell._sources import importer, ownership
+from upwell._sources import importer, ownership, storing
 from upwell._sources.importer import Layer, Manner
 from upwell._sources.late import LateModules
 from upwell._worker.imports import when_imported
@@ -47,7 +46,7 @@ def enter(attachment: Attachment) -> None:
         return
     for package in program.sources.layers:
         if package.digest not in _layers:
-            layer: Layer = value_of(*session.get([package.archive], None))
+            layer = storing.fetch(package, session)
             importer.add(layer)
             _layers[package.digest] = frozenset(layer.files)
     if _late is None:
