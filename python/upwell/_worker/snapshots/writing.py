@@ -27,7 +27,7 @@ NOT_KEPT = "the node has not kept the last ones, as happens when disks are nearl
 _OUTCOME_TICK_S = 0.005
 _REBASE_RATIO = 0.5
 """A new base is begun once the changes come to this much of the old."""
-_SIBLING_PATIENCE_S, _HASTY_PATIENCE_S = 20.0, 0.2
+_SIBLING_PATIENCE_S, _HASTY_PATIENCE_S = 20.0, 2.0
 """How long an image waits for the reference that a sibling is making, and how long if an output waits for it."""
 
 
