@@ -35,6 +35,13 @@ def _no_ambient_cluster(tmp_path_factory):
     os.environ["UPWELL_HOME"] = str(tmp_path_factory.mktemp("home"))
 
 
+@pytest.fixture(scope="module", autouse=True)
+def _no_connection_outlives_its_file():
+    """First use connects by itself, and any file may follow in the same process."""
+    yield
+    upwell.shutdown()
+
+
 @pytest.fixture(scope="session")
 def shared_cluster():
     """For tests that leave every node alive."""
