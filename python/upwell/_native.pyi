@@ -507,7 +507,7 @@ class Noise:
         """For the template, ahead of `watch`. It raises `OSError` where there can be none: see `crates/interpose`."""
 
     @staticmethod
-    def start_net(heeds_threads: bool, /) -> None:
+    def start_net() -> None:
         """For a new worker's main thread. It does nothing unless the template was prepared."""
 
     @staticmethod
@@ -529,6 +529,10 @@ class Noise:
     @staticmethod
     def watch_id(is_users: Callable[[str], bool], /) -> None:
         """A call of `id` is noise from now on, if it is from a file of which this is true."""
+
+    @staticmethod
+    def after_threads(listener: Callable[[bool], object], /) -> None:
+        """It is called ahead of an output, if a native library's thread has run. It is told whether that is a reply."""
 
     @staticmethod
     def has_net() -> bool: ...

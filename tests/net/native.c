@@ -173,3 +173,19 @@ long draw_in_thread(void) {
     pthread_create(&thread, 0, draw_once, 0), pthread_join(thread, &drawn);
     return (long)drawn;
 }
+
+static void *count_until_told(void *count) {
+    while (!total) ++*(volatile long *)count;
+    return 0;
+}
+
+// How far a thread has counted meanwhile. It makes no call that is not harmless.
+int race(void) {
+    pthread_t thread;
+    volatile long count = total = 0;
+    pthread_create(&thread, 0, count_until_told, (void *)&count);
+    while (!count) usleep(1000);
+    total = 1;
+    pthread_join(thread, 0);
+    return count;
+}

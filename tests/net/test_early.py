@@ -43,12 +43,22 @@ class Messenger:
         show(*arguments)
 
 
+@upwell.remote(num_cpus=0, runtime_env={"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "100"}})
+class AsyncMessenger:
+    """Its outputs wait for cuts."""
+
+    async def call(self, show, *arguments):
+        show(*arguments)
+
+
 @upwell.remote(num_cpus=0)
 def parent(kind, show, library, folder):
     """Its child's argument is random, so a recovery from before the submission would draw another."""
     beside = on_node(here())
-    child = Messenger.options(**beside).remote().call if kind == "actor" else upwell.remote(lambda it, *rest: it(*rest))
-    child = child if kind == "actor" else child.options(num_cpus=0, **beside)
+    if kind == "task":
+        child = upwell.remote(lambda it, *rest: it(*rest)).options(num_cpus=0, **beside)
+    else:
+        child = (Messenger if kind == "actor" else AsyncMessenger).options(**beside).remote().call
     upwell.get(child.remote(show, library, folder / "seen", "warm"))
     (folder / "ready").mkdir()
     raw = bare_calls(library)
@@ -59,7 +69,8 @@ def parent(kind, show, library, folder):
 
 
 @pytest.mark.parametrize(
-    ("kind", "show"), [("task", by_name), ("task", by_contents), ("task", by_command), ("actor", by_contents)]
+    ("kind", "show"),
+    [("task", by_name), ("task", by_contents), ("task", by_command), ("actor", by_contents), ("async", by_contents)],
 )
 def test_a_child_changes_nothing_until_its_submission_is_saved(idle_testbed, library, tmp_path, kind, show):
     def seen():

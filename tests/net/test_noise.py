@@ -39,6 +39,15 @@ def with_torch(_folder):
     return lambda: (model(torch.randn(32, 4, 8)).square().mean().backward(), optimizer.step())
 
 
+def with_jax(_folder):
+    import jax
+
+    square = jax.jit(lambda it: it @ it)
+    step = lambda: float(square(jax.numpy.ones((256, 256))).sum())  # noqa: E731
+    step()
+    return step
+
+
 def with_recorded_files(folder):
     def step():
         print("a line")
@@ -61,6 +70,11 @@ class Stepper:
     def noted(self):
         return Noise.cause()
 
+    def has_cuts(self):
+        from upwell._process import process
+
+        return bool(process.actor._stage.snapshots.cuts.ident)
+
     def has_net(self):
         return Noise.has_net()
 
@@ -74,6 +88,13 @@ def test_ordinary_steps_are_left_to_a_replay(testbed, folder, make):
     before = upwell.get(stepper.noted.remote())
     upwell.get([stepper.step.remote() for _ in range(50)])
     assert upwell.get(stepper.noted.remote()) == before and upwell.get(stepper.has_net.remote())
+
+
+@pytest.mark.parametrize("make", [with_numpy, with_gymnasium("HalfCheetah-v5"), with_torch, with_jax])
+def test_the_threads_that_only_compute_and_those_of_a_constructor_call_for_no_cuts(testbed, folder, make):
+    stepper = Stepper.options(runtime_env={"env_vars": {"OMP_NUM_THREADS": "2"}}).remote(make, folder)
+    upwell.get([stepper.step.remote() for _ in range(10)])
+    assert not upwell.get(stepper.has_cuts.remote())
 
 
 def test_no_worker_of_the_main_job_does_anything_that_is_noted(tmp_path):
@@ -106,6 +127,10 @@ def draws_in_its_own_thread(native):
     return native.draw_in_thread()
 
 
+def races_in_its_own_threads(native):
+    return native.race()
+
+
 def reads_a_gauge(_native):
     with open("/proc/self/stat") as status:
         return status.read()
@@ -115,7 +140,9 @@ def works_from_an_id(_native):
     return id(bytearray(1 << 10)) % 1_000_003
 
 
-@pytest.mark.parametrize("make", [draws_by_a_bare_call, draws_in_its_own_thread, reads_a_gauge, works_from_an_id])
+@pytest.mark.parametrize(
+    "make", [draws_by_a_bare_call, draws_in_its_own_thread, races_in_its_own_threads, reads_a_gauge, works_from_an_id]
+)
 def test_a_reply_that_no_replay_would_repeat_survives(testbed, library, make):
     diary = Diary.remote(library)
     entries = upwell.get([diary.add.remote(make) for _ in range(3)])

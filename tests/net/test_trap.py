@@ -1,5 +1,8 @@
 """The net by itself, in a process that is no worker."""
 
+import glob
+import os
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -14,19 +17,25 @@ from upwell._native import Noise
 native = ctypes.CDLL(sys.argv[1])
 native.raw.argtypes = ctypes.c_long, ctypes.c_char_p, ctypes.c_long, ctypes.c_long
 Noise.prepare_net([sys.prefix + "/lib", sys.base_prefix + "/lib"])
-Noise.start_net(True)
+Noise.start_net()
+Noise.after_threads((threads := []).append)
+
+def take():
+    is_noisy = Noise.take_at_reply() or bool(threads)
+    threads.clear()
+    return is_noisy
 assert Noise.has_net()
 
 def is_noted(act):
-    Noise.take()
+    take()
     act()
-    return Noise.take()
+    return take()
 
 def settles():
     deadline = time.monotonic() + 20
-    while Noise.take() and time.monotonic() < deadline:
+    while take() and time.monotonic() < deadline:
         time.sleep(0.01)
-    return not Noise.take()
+    return not take()
 """
 
 
@@ -92,7 +101,7 @@ def test_a_claim_covers_only_its_own_thread(run):
         Noise.set_ignored(True)
         assert not is_noted(native.draw)
         native.start_drawer()
-        assert not Noise.take()
+        assert not take()
         assert is_noted(native.tell_drawer) and "getrandom" in Noise.cause()
     """)
 
@@ -101,9 +110,9 @@ def test_a_call_that_was_waiting_when_the_flag_was_taken_sets_it_again(run):
     run("""
         os.mkfifo("pipe")
         pipe = os.open("pipe", os.O_RDWR)
-        Noise.take()
+        take()
         (reader := threading.Thread(target=os.read, args=[pipe, 1])).start()
-        while not Noise.take():
+        while not take():
             time.sleep(0.01)
         Noise.set_ignored(True)
         assert is_noted(lambda: (os.write(pipe, b"x"), reader.join()))
@@ -122,7 +131,7 @@ def test_a_native_thread_that_never_waits_is_always_noted(run):
     run("""
         native.start_spinner()
         time.sleep(0.2)
-        assert all(Noise.take() for _ in range(3))
+        assert all(take() for _ in range(3))
     """)
 
 
@@ -152,7 +161,7 @@ def test_a_stack_too_small_for_a_signal_is_left_alone(run):
 def test_a_thread_that_cannot_be_caught_goes_on_and_is_always_noted(run):
     run("""
         if native.sets_smallest_signal_stack() == 0:
-            assert all(Noise.take() for _ in range(3)) and "cannot be caught" in Noise.cause()
+            assert all(take() for _ in range(3)) and "cannot be caught" in Noise.cause()
         assert os.listdir() == []
     """)
 
@@ -173,7 +182,63 @@ def test_children_and_programs_that_replace_it_are_left_as_they_would_be(run):
     assert run(program) == "replaced\n"
 
 
-@pytest.mark.parametrize("module", ["test_signal", "test_threading", "test_os"])
+GO = """
+package main
+
+import "C"
+import ("os"; "os/exec"; "runtime"; "sync"; "time")
+
+//export Work
+func Work() int {
+    var group sync.WaitGroup
+    for index := 0; index < 200; index++ {
+        group.Add(1)
+        go func() { os.Stat("nothing"); time.Sleep(time.Millisecond); runtime.GC(); group.Done() }()
+    }
+    group.Wait()
+    output, _ := exec.Command("echo", "four").Output()
+    return len(output)
+}
+
+func main() {}
+"""
+
+
+@pytest.mark.skipif(not shutil.which("go"), reason="it needs Go")
+def test_go_runs_under_it(run, tmp_path):
+    (tmp_path / "work.go").write_text(GO)
+    variables = os.environ | {"CGO_ENABLED": "1", "CC": "cc", "GOCACHE": str(tmp_path / "cache")}
+    subprocess.run(["go", "build", "-buildmode=c-shared", "-o", "work.so", "work.go"], cwd=tmp_path, env=variables)
+    run("""
+        go = ctypes.CDLL("./work.so")
+        assert is_noted(lambda: go.Work() == 5 or sys.exit(1)) and "cannot be caught" not in Noise.cause()
+        before = Noise.count()
+        assert go.Work() == 5 and Noise.count() >= before + 200
+    """)
+
+
+@pytest.mark.parametrize("path", glob.glob("/usr/lib/jvm/*/lib/server/libjvm.so")[:1])
+def test_a_java_machine_runs_under_it(run, path):
+    run(f"""
+        word = ctypes.c_void_p
+        machine, java, options = word(), word(), (ctypes.c_long * 3)(0x10008)
+        assert ctypes.CDLL({path!r}).JNI_CreateJavaVM(ctypes.byref(machine), ctypes.byref(java), options) == 0
+
+        def call(index, *arguments):
+            function = ctypes.cast(java, ctypes.POINTER(ctypes.POINTER(word)))[0][index]
+            return ctypes.CFUNCTYPE(word, *[word] * (1 + len(arguments)))(function)(java, *arguments)
+
+        def call_static(name, method, signature):
+            return call(116, (owner := call(6, name)), call(113, owner, method, signature), None)
+
+        call_static(b"java/lang/System", b"gc", b"()V")
+        assert is_noted(lambda: call_static(b"java/util/UUID", b"randomUUID", b"()Ljava/util/UUID;") or sys.exit(1))
+        os._exit(0)
+    """)
+
+
+@pytest.mark.program(seconds=50)
+@pytest.mark.parametrize("module", ["test_signal", "test_threading", "test_os", "test_subprocess"])
 def test_pythons_own_tests_pass_under_it(module, tmp_path, library):
     pytest.importorskip(f"test.{module}")
     program = f"{PRELUDE}\nimport unittest\nunittest.main('test.{module}', argv=['test'])"

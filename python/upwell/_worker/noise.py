@@ -55,7 +55,7 @@ def begin() -> None:
             trace = os.open(os.path.join(folder, str(os.getpid())), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         faulthandler.register(_TRACE_SIGNAL, trace, all_threads=False)
         Noise.trace(trace, _TRACE_SIGNAL)
-    Noise.start_net(False)
+    Noise.start_net()
     Noise.set_excuse(Excuse.ALL)  # But for while it runs the user's code.
 
 

@@ -119,11 +119,11 @@ impl Worker<'_> {
     /// submission is saved, and a recovery could then give it other arguments, or not have it at all.
     ///
     /// If the node has gone the process ends here, as it was about to.
-    pub fn await_saved_order(self) {
+    pub fn await_saved_order(self, has_interpreter: bool) {
         let Ok(mut state) = self.0.author.exchange.lock() else { return };
         let orders = Some(state.pool.orders);
-        // A gate would hold the request for a cut, which needs the interpreter, and this thread may have that.
-        if !self.0.author.saves || state.pool.saved_orders >= orders || state.session.is_gated() {
+        // A gate would hold the request for a cut, which needs the interpreter.
+        if !self.0.author.saves || state.pool.saved_orders >= orders || (has_interpreter && state.session.is_gated()) {
             return;
         }
         let saved = Want::Heard(upwell_session::Want::Mirrored(state.session.ask_for_save()));

@@ -1,6 +1,6 @@
 //! Where the engine and the interpreter lie in memory.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::{io, slice};
@@ -32,24 +32,32 @@ pub fn get() -> &'static Libraries {
 }
 
 fn containing(address: usize) -> io::Result<Library> {
-    type Search = (usize, Option<Library>);
-    unsafe extern "C" fn visit(library: *mut libc::dl_phdr_info, _: usize, search: *mut c_void) -> c_int {
+    let mut found = None;
+    for_each(|_, library| _ = library.code.contains(&address).then(|| found = Some(library)));
+    found.ok_or_else(|| io::Error::other(format!("no library has code at {address:#x}")))
+}
+
+/// With its path, and once for each piece of its code. It holds the loader's lock of the list meanwhile.
+pub fn for_each(mut visit: impl FnMut(&[u8], Library)) {
+    type Visit<'a> = &'a mut dyn FnMut(&[u8], Library);
+    unsafe extern "C" fn describe(library: *mut libc::dl_phdr_info, _: usize, visit: *mut c_void) -> c_int {
         // SAFETY: the loader describes what it has mapped, and passes on the argument that it was given.
-        let (library, (address, found)) = unsafe { (&*library, &mut *search.cast::<Search>()) };
+        let (library, visit) = unsafe { (&*library, &mut *visit.cast::<Visit>()) };
         // SAFETY: as above.
         let segments = unsafe { slice::from_raw_parts(library.dlpi_phdr, library.dlpi_phnum.into()) };
-        let ranges = |kind| {
-            segments.iter().filter(move |it| it.p_type == kind).map(|it| {
-                let start = library.dlpi_addr.wrapping_add(it.p_vaddr) as usize;
-                start..start + it.p_memsz as usize
-            })
+        // SAFETY: as above.
+        let path = if library.dlpi_name.is_null() { c"" } else { unsafe { CStr::from_ptr(library.dlpi_name) } };
+        let range_of = |segment: &libc::Elf64_Phdr| {
+            let start = library.dlpi_addr.wrapping_add(segment.p_vaddr) as usize;
+            start..start + segment.p_memsz as usize
         };
-        let relocated = ranges(libc::PT_GNU_RELRO).next().unwrap_or_default();
-        *found = ranges(libc::PT_LOAD).find(|it| it.contains(address)).map(|code| Library { code, relocated });
-        found.is_some().into()
+        let relocated = segments.iter().find(|it| it.p_type == libc::PT_GNU_RELRO).map(range_of).unwrap_or_default();
+        for code in segments.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_X != 0) {
+            visit(path.to_bytes(), Library { code: range_of(code), relocated: relocated.clone() });
+        }
+        0
     }
-    let mut search: Search = (address, None);
+    let mut visit: Visit = &mut visit;
     // SAFETY: the callback takes its last argument for this type.
-    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
-    search.1.ok_or_else(|| io::Error::other(format!("no library has the address {address:#x}")))
+    unsafe { libc::dl_iterate_phdr(Some(describe), (&raw mut visit).cast()) };
 }

@@ -6,6 +6,7 @@
 use std::ffi::c_int;
 use std::sync::atomic::Ordering::SeqCst;
 
+use super::libraries::Library;
 use super::sys::read_words;
 use super::thread::Thread;
 use super::{descriptors, libraries, stubs};
@@ -14,6 +15,9 @@ use crate::report::{self, HAS_ESCAPED, RUNNING_THREADS, THREAD_ESCAPED, THREAD_R
 
 /// glibc keeps the function that a thread begins with in this much of its control block.
 const CONTROL_BLOCK_WORDS: usize = 256;
+/// The threads of OpenMP, BLAS and XLA only work out shares of what they are given, and a replay gives them the same.
+const COMPUTING_POOLS: [&str; 6] =
+    ["libgomp", "libomp", "libiomp", "libopenblas", "libscipy_openblas", "libjax_common"];
 
 /// For a call that starts a thread or a process.
 pub struct Start {
@@ -67,13 +71,19 @@ impl Start {
         self.has(libc::CLONE_SETTLS) && read_words(self.thread_pointer).is_some_and(is_own)
     }
 
+    /// The loader's list may be asked, since `pthread_create` has just taken stronger locks.
     fn begins_in_known_code(&self) -> bool {
-        let libraries = libraries::get();
-        (0..CONTROL_BLOCK_WORDS).any(|index| {
-            // SAFETY: glibc's control block is larger than that.
-            let word = unsafe { std::ptr::with_exposed_provenance::<usize>(self.thread_pointer).add(index).read() };
-            libraries.interpreter.code.contains(&word) || libraries.engine.code.contains(&word)
-        })
+        // SAFETY: glibc's control block is larger than that.
+        let words = unsafe { &*std::ptr::with_exposed_provenance::<[usize; CONTROL_BLOCK_WORDS]>(self.thread_pointer) };
+        let begins_in = |library: &Library| words.iter().any(|word| library.code.contains(word));
+        let mut is_known = begins_in(&libraries::get().interpreter) || begins_in(&libraries::get().engine);
+        if !is_known {
+            libraries::for_each(|path, library| {
+                let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
+                is_known |= COMPUTING_POOLS.iter().any(|it| name.starts_with(it.as_bytes())) && begins_in(&library);
+            });
+        }
+        is_known
     }
 }
 

@@ -87,7 +87,9 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
         report::note_at(call.number, call.caller, stack);
     }
     if let Some(start) = start {
-        return start.stub(call, stack).map_or(Outcome::Escape, |stub| Outcome::Stub(stub, 0));
+        return side_stack::run(context, || start.stub(call, stack))
+            .flatten()
+            .map_or(Outcome::Escape, |stub| Outcome::Stub(stub, 0));
     }
     if thread.is_foreign.get() && !call.is_claimed && table::may_rest(call) {
         threads::handle_rest(thread, stack);

@@ -35,7 +35,8 @@ pub fn read_native_clock(Reading { site, now_ns, is_in_a_row }: Reading) -> i64 
 /// A signal's handler may have interrupted the engine, whose lock this needs.
 pub fn await_saved_order() {
     if let Some(session) = WORKER.get().filter(|_| !upwell_interpose::is_in_handler()) {
-        client::Worker(session).await_saved_order();
+        // SAFETY: it only compares the thread's state with the current one.
+        client::Worker(session).await_saved_order(unsafe { pyo3::ffi::PyGILState_Check() } != 0);
     }
 }
 

@@ -89,11 +89,12 @@ fn digest_without_addresses(payload: &Outgoing) -> Digest {
 /// For the arguments of a call, or an item. The process may be a restored one when this returns.
 pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
     look_at(payload);
+    net::look_at_threads(payload.py(), false)?;
     TAKE_SAVEPOINT.get().filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(payload.py()).map(drop))
 }
 
 fn is_noted() -> bool {
-    if draws::take() | writes::take_update() | net::take() {
+    if draws::take() | writes::take_update() | upwell_interpose::take() {
         IS_NOTED.store(true, Relaxed);
     }
     IS_NOTED.load(Relaxed)
@@ -115,8 +116,13 @@ impl Noise {
     }
 
     #[staticmethod]
-    fn start_net(heeds_threads: bool) {
-        net::start(heeds_threads);
+    fn start_net() {
+        net::start();
+    }
+
+    #[staticmethod]
+    fn after_threads(listener: Py<PyAny>) {
+        net::AFTER_THREADS.get_or_init(|| listener);
     }
 
     #[staticmethod]
@@ -195,10 +201,10 @@ impl Noise {
     }
 
     #[staticmethod]
-    fn take_at_reply() -> bool {
+    fn take_at_reply(py: Python) -> PyResult<bool> {
         let is_noisy = Self::take();
         writes::forget();
-        is_noisy
+        net::look_at_threads(py, true).map(|()| is_noisy)
     }
 
     #[staticmethod]

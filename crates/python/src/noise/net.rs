@@ -5,16 +5,15 @@ use std::io::{self, Write};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use pyo3::ffi;
+use pyo3::{ffi, prelude::*};
 
-/// A native library's thread that has run counts as noise. That makes a replay right whatever such threads have raced for.
-/// But JAX and Arrow use theirs in every call, so it is off unless there are cuts: see `journal/the-net.md`.
-static HEEDS_THREADS: AtomicBool = AtomicBool::new(false);
+pub static AFTER_THREADS: OnceLock<Py<PyAny>> = OnceLock::new();
 
-pub fn take() -> bool {
-    upwell_interpose::take() | (upwell_interpose::take_threads() && HEEDS_THREADS.load(Relaxed))
+/// Ahead of an output. A native library's thread that has run calls for cuts, since it will most likely run again.
+pub fn look_at_threads(py: Python, is_reply: bool) -> PyResult<()> {
+    let listener = AFTER_THREADS.get().filter(|_| upwell_interpose::take_threads());
+    listener.map_or(Ok(()), |listener| listener.call1(py, (is_reply,)).map(drop))
 }
 
 pub fn prepare(installed: &[OsString]) -> io::Result<()> {
@@ -25,8 +24,7 @@ pub fn prepare(installed: &[OsString]) -> io::Result<()> {
     upwell_interpose::prepare((ffi::Py_IsInitialized as *const ()).addr(), &installed)
 }
 
-pub fn start(heeds_threads: bool) {
-    HEEDS_THREADS.store(heeds_threads, Relaxed);
+pub fn start() {
     upwell_interpose::set_before_outside_change(crate::inputs::await_saved_order);
     upwell_interpose::start();
 }

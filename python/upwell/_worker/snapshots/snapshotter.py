@@ -93,6 +93,7 @@ class Snapshotter:
             changes.before_removal = self._take_before_removal
             commands.after_exit = self._consider_lost_files
             Noise.ahead_of_outputs(self._take_for_noise)
+            Noise.after_threads(self._consider_threads)
             Noise.after_updates(self._consider_update)
 
     def obstacle(self) -> str | None:
@@ -254,6 +255,12 @@ class Snapshotter:
 
         if not self._is_capturing and threading.current_thread() is threading.main_thread() and files.has_lost_map():
             moments.at_next(frame, take)
+
+    def _consider_threads(self, is_reply: bool) -> None:
+        """A constructor's have only set things up, as MuJoCo's compile its model. A task's result needs no cut."""
+        is_constructing = thread.run is not None and thread.run.kind == "constructor"
+        if not (is_constructing or self._is_capturing or (is_reply and process.actor is None)):
+            self.cuts.begin()
 
     def _take_for_noise(self) -> None:
         """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""
