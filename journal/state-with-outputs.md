@@ -13,7 +13,7 @@ and nothing that was shown is run again.
 - A call may have been doomed before the cut. So a second crash by its own doing, with no progress between, drops the chain, and the replay leaves that call out.
   A call that a kill from outside leaves without retries fails, but is restored and then cancelled, so what others have seen of it stays.
 
-Actors that take turns have cuts. So do plain actors that reply while callbacks of futures are pending, and any job whose noise comes from another thread or whose image was
+Actors that take turns have cuts. So do tasks whose own code gives work to a thread, plain actors that reply while callbacks of futures are pending, and any job whose noise comes from another thread or whose image was
 declined. Other plain actors and tasks, which are all that the main job has, take none, and a test asserts that.
 
 ## What it costs

@@ -1,6 +1,7 @@
 """What a stranger can do to a cluster that was started with no thought for security."""
 
 import contextlib
+import hashlib
 import os
 import resource
 import socket
@@ -187,6 +188,33 @@ def test_another_user_cannot_reach_the_sockets_the_memory_or_the_files(cluster):
     command = script(source, local_socket(node["pid"]), *memory, *files)
     subprocess.run([*AS_ROOT, *command], check=True, timeout=PATIENCE_S)
     assert set(Path("/dev/shm").glob("*upwell*")) == shared_before
+
+
+def test_only_their_owner_can_read_logs_images_and_backups(cluster):
+    @remote(max_concurrency=2)
+    class Keeper:
+        def keep(self):
+            self.kept = hashlib.shake_256(SECRET).digest(100_000)
+
+    upwell.init(cluster.address)
+    get((keeper := Keeper.remote()).keep.remote())
+    get(keeper.keep.remote())
+    cluster.down()
+    with tempfile.TemporaryDirectory() as public:
+        os.chmod(public, 0o755)
+        subprocess.run(["cp", "-a", cluster.directory, backup := Path(public, "backup")], check=True)
+        files = [path for path in backup.rglob("*") if path.is_file()]
+        sample = hashlib.shake_256(SECRET).digest(20_000)[-16:]
+        assert any(sample in path.read_bytes() for path in files), "its memory was never saved"
+        source = """
+            import os, sys
+            os.setgroups([]), os.setgid(65534), os.setuid(65534)
+            os.listdir(sys.argv[1])
+            sys.exit([path for path in sys.argv[2:] if os.access(path, os.R_OK)] or 0)
+        """
+        subprocess.run([*AS_ROOT, *script(source, public, backup, *files)], check=True, timeout=PATIENCE_S)
+        for node in filter(Path.is_dir, backup.iterdir()):  # Each may be copied by itself.
+            assert stat.S_IMODE(node.stat().st_mode) & 0o077 == 0, node
 
 
 def test_a_folder_that_another_user_has_prepared_is_neither_started_nor_used(cluster):

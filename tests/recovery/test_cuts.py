@@ -143,6 +143,41 @@ def test_a_call_that_was_doomed_before_a_cut_fails_alone(on_cluster):
     assert get(actor.add.remote()) == 2
 
 
+@pytest.mark.parametrize("shows_by", ["items", "calls"])
+def test_a_task_whose_threads_race_goes_on_from_what_it_has_shown(on_cluster, tmp_path, shows_by):
+    @remote
+    def watch(ledger):
+        def race():
+            while len(seen) < 30:
+                races[0] += sum(range(1000)) > 0
+
+        races, seen = [0], []
+        threading.Thread(target=race).start()
+        for number in range(30):
+            time.sleep(0.03)
+            while number == 20 and not is_killed.exists():
+                time.sleep(0.03)
+            seen.append((ctypes.CDLL(None).getpid(), races[0]))
+            if shows_by == "items":
+                yield seen[-1]
+            else:
+                get(ledger.enter.remote(seen[-1]))
+        yield seen
+
+    def take_up_to(count):
+        while len(shown) < count:
+            shown[:] = [*shown, get(next(stream))] if shows_by == "items" else get(ledger.read.remote())
+
+    is_killed = tmp_path / "killed"
+    stream, shown = watch.remote(ledger := Ledger.remote()), []
+    take_up_to(5)
+    os.kill(shown[-1][0], signal.SIGKILL)
+    is_killed.touch()
+    take_up_to(30)
+    assert get(next(stream)) == shown
+    assert len({pid for pid, _ in shown}) == 2
+
+
 def test_only_an_actor_that_needs_them_takes_cuts(on_cluster):
     def takes_cuts(actor):
         pid = get(actor.__ray_call__.remote(lambda _: os.getpid()))

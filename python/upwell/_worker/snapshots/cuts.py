@@ -167,10 +167,14 @@ class Cuts:
         finally:
             thread.attachment = thread.run = None
 
-    def _cut(self, has_chain: bool) -> None:
-        changes = self.gate.changes
+    def _check_leave(self) -> None:
+        """Also once it has been taken, since the other threads have run on in between."""
         if self._attachment is None or not self._is_allowed():
             raise _LeftToHistory("it may have no cuts")
+
+    def _cut(self, has_chain: bool) -> None:
+        changes = self.gate.changes
+        self._check_leave()
         if not self.gate.may_cut():
             raise _LeftToHistory("it is being replayed")
         if changes != self._changes and _is_any_thread_in_change():
@@ -194,6 +198,7 @@ class Cuts:
             return
         self._pause_s = delta.pause_s
         try:
+            self._check_leave()
             if delta.has_new_needs:
                 self._requirements = self._cutter.requirements or b""
                 _native.keep_spare_libraries(self._requirements)
@@ -215,6 +220,7 @@ class Cuts:
                 return
             reference = self._bases.lend(writer, header.job, header.subject)
             written = writer.wait()
+            self._check_leave()
             self._pause_s = writer.pause_s + written.cpu_s
             self._requirements, self._links = written.requirements, 0
             self._base_bytes = max(written.size, reference.size_bytes if reference else 0)
