@@ -14,6 +14,8 @@ a process on that machine does it.
 The hard part was what must *not* be killed. A replay starts again only what the code had not seen end.
 - A daemon that `subprocess.run` has left is not started again, and its answers come from the log. To kill it would have broken a program that was right. So each command has a number in the mark, and its end releases what it left.
 - A finished task is not run again, so what it has dropped, or set apart in a group of its own, is released. A `Popen` that it keeps in a global is the worker's, and ends with it.
+- Nor is a constructor that a checkpoint has passed. The first fix missed that, and killed a server that nobody then started: a probe found 19 of 36 cases wrong that had been right. A checkpoint now releases
+  all but the commands whose `Popen` is kept, which a restoring hook starts anew. If the restore falls back to a replay, that meets the old child, as it did before.
 - A job that is killed or stopped is not run again either, and its groups last, as the documents said.
 - `multiprocessing`'s resource tracker and PyTorch's manager remove the dead worker's shared memory, which a replay may make again. They are left to end by themselves.
 

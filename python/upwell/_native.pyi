@@ -75,7 +75,7 @@ class Leftovers:
     def release_set_apart() -> None:
         """The same for those that have a process group of their own."""
     @staticmethod
-    def release_all() -> None: ...
+    def release_all_but(commands: list[int]) -> None: ...
     @staticmethod
     def sweep() -> None:
         """Kills what dead workers have left on this machine, and waits for it to end."""

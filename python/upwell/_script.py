@@ -196,7 +196,7 @@ class Script:
 
     def end(self, status: int, *, is_orderly: bool, successor: ObjectRef[Any] | None = None) -> NoReturn:
         self._ending.acquire()  # For good: any other thread that comes here waits for the process to end.
-        Leftovers.release_all()  # What it leaves running is not ended with its worker.
+        Leftovers.release_all_but([])  # What it leaves running is not ended with its worker.
         with contextlib.suppress(OSError):
             os.setpgid(0, 0)
         thread.run = None  # So no savepoint is taken from here on.

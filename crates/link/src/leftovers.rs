@@ -66,8 +66,9 @@ impl Mark {
 
 /// Which of a worker's processes are to outlast it.
 #[derive(Clone, Copy)]
-pub enum Spared {
-    All,
+pub enum Spared<'a> {
+    /// All but those of these commands.
+    AllBut(&'a [u64]),
     /// Those that have a process group other than the worker's.
     SetApart,
     Command(u64),
@@ -76,7 +77,7 @@ pub enum Spared {
 pub fn release(worker: Pid, spared: Spared) {
     let (Some(own), group) = (Mark::of_worker(worker), getpgid(Some(worker))) else { return };
     let is_spared = |pid, mark: Mark| match spared {
-        Spared::All => mark.is_kin_of(own),
+        Spared::AllBut(kept) => mark.is_kin_of(own) && kept.iter().all(|number| mark != own.for_command(*number)),
         Spared::SetApart => mark.is_kin_of(own) && getpgid(Some(pid)) != group,
         Spared::Command(number) => mark == own.for_command(number),
     };

@@ -35,8 +35,8 @@ impl Leftovers {
     }
 
     #[staticmethod]
-    pub fn release_all() {
-        leftovers::release(getpid(), Spared::All);
+    pub fn release_all_but(commands: Vec<u64>) {
+        leftovers::release(getpid(), Spared::AllBut(&commands));
     }
 
     #[staticmethod]

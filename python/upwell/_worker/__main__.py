@@ -169,7 +169,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
         if os.getppid() == template:  # Or else it died too early for that to notice.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.signal(signal.SIGPWR, signal.SIG_DFL)
-            _native.Leftovers.begin_worker()
+            leftovers.begin_worker()
             exits.overhear_termination()
             _hand_over_output(control)
             _native.Spooler.listen_for_faults()  # First, so that its turn comes after the stack is written.

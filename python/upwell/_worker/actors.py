@@ -20,7 +20,7 @@ from upwell._native import Noise, Recorder, Restore, Run
 from upwell._process import process, thread
 from upwell._recording import excused, unrecorded
 from upwell._serialization import forwarded
-from upwell._worker import checkpoints, finalizers, gpus, randomness
+from upwell._worker import checkpoints, finalizers, gpus, leftovers, randomness
 from upwell._worker.exits import has_users_handler
 from upwell._worker.inputs import made, maps, native_reads, queues
 from upwell._worker.inputs.calls import CallInputs
@@ -335,6 +335,7 @@ class HostedActor:
                 self.inputs.is_saveable, self.watch = False, None
             return None
         self.start_afresh()
+        leftovers.pass_checkpoint()
         Noise.forget_images()
         self.inputs.note_checkpoint(checkpoint)
         self.inputs.is_saveable = True

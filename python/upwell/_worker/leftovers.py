@@ -1,7 +1,7 @@
 """What a worker starts ends with it, so that a replay never meets the child of an earlier run.
 
 This module says what is to last instead, since no replay would start it again: what a command has left running once the
-code has seen that end, and what a finished task has let go of. See `crates/link/src/leftovers.rs`.
+code has seen that end, and what was let go of before a checkpoint or a task's end. See `crates/link/src/leftovers.rs`.
 """
 
 from __future__ import annotations
@@ -11,20 +11,23 @@ import functools
 import itertools
 import os
 import posix
+import resource
 import sys
 import weakref
 from collections.abc import Iterator
 from typing import Any
 
 from upwell._native import Leftovers
+from upwell._process import process
+from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
 
 has_started = False
-"""The present task has started a process."""
+"""A process has been started since the last task or checkpoint."""
 _running: dict[int, weakref.ref[Any]] = {}
 """Each `Popen` that has not been seen to end, by the number of its command."""
 _numbers = itertools.count(1)
-_swept_by = 0
+_swept_by = _reaped = 0
 
 
 def install() -> None:
@@ -45,13 +48,53 @@ def install() -> None:
     when_imported("asyncio.base_subprocess", _adapt_transports)
 
 
+def begin_worker() -> None:
+    Leftovers.begin_worker()
+    process.snapshot_hooks.append(_Snapshots())
+
+
 def end_task() -> None:
+    Leftovers.release_set_apart()
+    _release_unkept()
+
+
+@unrecorded()
+def pass_checkpoint() -> None:
+    """Native code starts processes too, of which the only sign is a child that is there or has been waited for."""
+    global _reaped
+    before, _reaped = _reaped, resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+    if has_started or _reaped != before or _has_children():
+        _release_unkept()
+
+
+def _release_unkept() -> None:
+    """The code that started them will not run again. One whose `Popen` is kept is for its keeper to start anew."""
     global has_started
     has_started = False
-    Leftovers.release_set_apart()
     for number, reference in list(_running.items()):
         if (popen := reference()) is None or popen in sys.modules["subprocess"]._active:
-            _release(number)
+            _running.pop(number, None)
+    Leftovers.release_all_but(list(_running))
+
+
+class _Snapshots:
+    """No image is taken of a process that has children, but one is of a process whose children have left daemons."""
+
+    def before_snapshot(self) -> list[int]:
+        if not _has_children():
+            pass_checkpoint()
+        return []
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        pass
+
+
+@unrecorded()
+def _has_children() -> bool:
+    with contextlib.suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    return False
 
 
 def _note_start() -> None:

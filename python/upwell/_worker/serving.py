@@ -13,6 +13,7 @@ from upwell import _drill, _errors
 from upwell._interface import ActorExit
 from upwell._native import (
     Checkpoint,
+    Leftovers,
     Noise,
     ObjectRef,
     PastTurns,
@@ -155,8 +156,7 @@ class Worker:
     def _clean_up(self) -> None:
         if process.actor:
             process.actor.clean_up()
-        if leftovers.has_started:
-            leftovers.end_task()
+        Leftovers.release_set_apart()
         self._output.finish_lines()
 
     def finish_lines(self) -> None:

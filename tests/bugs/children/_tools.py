@@ -33,6 +33,16 @@ server.serve_forever()
 """
 
 
+def take_step(_):
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", PORT)) as connection:
+        connection.request("POST", "/step")
+        return int(connection.getresponse().read())
+
+
+def own_pid(_):
+    return os.getpid()
+
+
 @ray.remote
 class Environment:
     def __init__(self, *flags, waits=False, **options):
@@ -41,13 +51,7 @@ class Environment:
         if waits:
             self.server.wait()
 
-    def step(self):
-        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", PORT)) as connection:
-            connection.request("POST", "/step")
-            return int(connection.getresponse().read())
-
-    def pid(self):
-        return os.getpid()
+    step, pid = take_step, own_pid
 
 
 def is_served():
@@ -57,7 +61,7 @@ def is_served():
 
 def end_server():
     for process in psutil.process_iter(["cmdline"]):
-        if SERVER in (process.info["cmdline"] or ()):
+        if {SERVER, f"{DIR}/server.py"} & set(process.info["cmdline"] or ()):
             process.kill()
     assert until(lambda: not is_served())
 

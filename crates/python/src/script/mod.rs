@@ -214,7 +214,7 @@ fn end(host: &impl Host, status: u8) -> ! {
 fn end_trapped(status: u8) -> ! {
     if !traps::is_stopped() {
         // What it leaves running is not ended with its worker.
-        crate::leftovers::Leftovers::release_all();
+        crate::leftovers::Leftovers::release_all_but(Vec::new());
         _ = rustix::process::setpgid(None, None);
     }
     end(&Plain, status)

@@ -79,7 +79,7 @@ impl Session {
     /// Work that is ended takes its subprocesses with it. What a finished task has left running is not touched.
     pub fn kill_subprocesses(&self) {
         match (&self.process, self.engagement) {
-            (Some(process), Engagement::Idle) => process.release(Spared::All),
+            (Some(process), Engagement::Idle) => process.release(Spared::AllBut(&[])),
             (Some(process), _) => process.kill_descendants(),
             (None, _) => {}
         }

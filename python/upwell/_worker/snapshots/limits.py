@@ -9,7 +9,10 @@ import resource
 from collections.abc import Callable
 from typing import Any
 
-_KINDS = sorted({number for name, number in vars(resource).items() if name.startswith("RLIMIT_")})
+_KINDS = sorted(
+    {number for name, number in vars(resource).items() if name.startswith("RLIMIT_")} - {resource.RLIMIT_RTTIME}
+)
+"""That one has the mark of the worker that took the image: see `leftovers`."""
 _SETTINGS: list[tuple[Callable[[], Any], Callable[[Any], object]]] = [
     *((functools.partial(resource.getrlimit, it), functools.partial(resource.setrlimit, it)) for it in _KINDS),
     (lambda: os.sched_getaffinity(0), lambda cores: os.sched_setaffinity(0, cores)),
