@@ -28,6 +28,16 @@ all of its nodes turn up without the news. We now choose safety, and ask an oper
 its *seat* did, and can lack only what a copy of the folder did in a recovery. A copy is never sure, so that recovery had every voter, among them any
 process that is still running. One such process in the majority is therefore enough, and A3 stays fixed.
 
+**Go on from a sure majority that has no such process,** as the first release did. Take two runs.
+1. Every node is killed. All but one are started again, on their own machines.
+2. Those same nodes are killed, and go on from copies of their folders elsewhere, with the last. Work is saved. Everything stops, and the originals are started again while the last is late.
+
+The originals have the same disks and memory in both, and hear the same. To go on in the first is to lose saved work in the second, so we wait in both. That is a choice, and it has a price: the check of the promises
+fails B9 at its fault `one_stays_down_after_blackout`, which is the first run, whenever the absent node is a voter.
+
+**Go on if four of five are sure.** A fork would then take four folders left behind, and we already go on from two backups that agree. It is one more clause in `Turnout::is_quorum`, with which the coordinator's tests
+passed, the one for nine killed nodes in its old form. It would spare every cluster of five or more that wait. It was not kept, since it leaves S24 open at that size.
+
 **Allow for one old disk besides any number of empty ones.** Then three voters could not go on after a power cut with one disk replaced,
 which is far commoner than what it guards against: an old disk, an empty one, and a third voter that had been declared dead before. The model shows that
 fork, and the rule about rivals stops it when a good node appears.
@@ -48,10 +58,11 @@ stale one for certain. If both did, the one with fewer members, and then the low
 - An emptied voter learns the state from the others, and writes it down. After a second restart it would have passed for a good disk, so the record says how it began.
 - A voter wrote a change down only if it had been asked to accept it. One that heard of it as news, the other two having been quicker, did not. With their disks bad, the good machine then lacked the
   last view, and the coordinator's tests found two with one version. It now writes that too.
+- A new script gave up after 30 s of a wait that an older one sat out. It now waits too, and says for what.
 - A node without a seat used to take any state of its history, and so overwrote the later version that it remembered.
 
 ## Evidence
 
 `cargo test -p upwell-model --test succession -- --nocapture` searches changes of membership with backups, empty disks and moved folders. Taking away any of the first three
 rules gives a fork, and two tests show the limits. `coordinator/tests/cluster/old_disks.rs` has the other rules. The random faults of the coordinator and of the simulator
-now have an operator, who acts only when exactly one empty disk is awaited, which means a council of two.
+now have an operator, who acts only when a council of two awaits one empty disk, or a listed machine has never been started.

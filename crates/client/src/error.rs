@@ -13,11 +13,8 @@ pub enum Error {
     Link(#[from] upwell_link::Error),
     #[error("no node answers at {address} ({cause}); see whether the cluster is up with `upwell status`")]
     Unreachable { address: String, cause: upwell_link::Error },
-    #[error(
-        "the cluster at {address} answers, but no node is ready for a driver{}",
-        awaited.as_ref().map_or("; `upwell status` shows what is down".to_owned(), |it| format!(". {it}"))
-    )]
-    NotReady { address: String, awaited: Option<upwell_protocol::Awaited> },
+    #[error("the cluster at {address} answers, but no node is ready for a driver; `upwell status` shows what is down")]
+    NotReady { address: String },
     #[error(transparent)]
     Ended(#[from] Ending),
     #[error("{ending}. It is unknown whether {id} was saved: ask for that ID from a new session to find out")]

@@ -176,7 +176,10 @@ impl Simulation {
     fn is_in_vain(&self, awaited: Awaited) -> bool {
         match awaited {
             // Of two voters, one that has restarted and one that was emptied look like a backup and an empty disk.
-            Awaited::EmptyDisks(nodes) => nodes.len() == 1,
+            Awaited::EmptyDisks(ref nodes) => {
+                // Each voter says so, and nobody else.
+                nodes.len() == 1 && self.statuses().filter(|it| it.awaited.as_ref() == Some(&awaited)).count() <= 2
+            }
             Awaited::Contacts(contacts) => self.members().all(|host| !contacts.contains(&address_of(host.id))),
             _ => false,
         }

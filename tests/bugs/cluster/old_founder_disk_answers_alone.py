@@ -20,7 +20,7 @@ def main():
         sh(f"rm -r {founder.dir} && cp -a {DIR}/image {founder.dir}")
     founder.join(address)
     Machine(4).join(address)
-    threading.Timer(5 if CONTROL else 15, lambda: [machine.start() for machine in others]).start()
+    threading.Timer(5 if CONTROL else 60, lambda: [machine.start() for machine in others]).start()
     return differs(ask(address, BALANCE, 120), "100")
 
 

@@ -32,7 +32,7 @@ pub fn driver(host: &impl Host, address: &Address, reconnect_timeout: Duration) 
     if let Address::Local(socket) = address {
         let unreachable = |cause| Error::Unreachable { address: address.to_string(), cause };
         if !await_ready(host, socket, unreachable)? {
-            return Err(Error::NotReady { address: address.to_string(), awaited: None });
+            return Err(Error::NotReady { address: address.to_string() });
         }
         let hello = Hello::Driver { resume: None };
         let connection = host.block(|| Connection::local(socket, &hello, None, &alarm)).map_err(unreachable)?;

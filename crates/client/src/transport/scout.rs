@@ -71,9 +71,9 @@ impl Scout {
         let (mut endpoints, key) = host.block(|| Ok((address.resolve()?, address.key()?))).map_err(unreachable)?;
         endpoints.sort_by_cached_key(|endpoint| !is_on_this_machine(*endpoint));
         let tls = Tls::new(&key);
-        let deadline = Instant::now() + READY_TIMEOUT;
+        let (mut deadline, mut told) = (Instant::now() + READY_TIMEOUT, None);
         let mut hang_ups = 0..HANG_UPS_BORNE;
-        while Instant::now() < deadline {
+        loop {
             let chosen = match host.block(|| choose(&endpoints, &tls)) {
                 Err(error) if is_hang_up(&error) && hang_ups.next().is_some() => None,
                 chosen => chosen.map_err(unreachable)?,
@@ -99,10 +99,20 @@ impl Scout {
             }
             host.block(|| thread::sleep(ROUND));
             host.check_interrupt()?;
+            if Instant::now() >= deadline {
+                // A cluster that says what it waits for will answer once that has come, as it would an earlier driver.
+                let answers = || survey(endpoints.iter().copied(), &tls, Viewing::Never, STATUS_TIMEOUT);
+                let awaited = host.block(|| answers().iter().find_map(|it| it.1.ok()?.status.awaited));
+                match (awaited, told.take()) {
+                    (None, None) => return Err(Error::NotReady { address: address.to_string() }),
+                    (Some(awaited), before) if before.as_ref() != Some(&awaited) => {
+                        eprintln!("upwell: warning: {}", told.insert(awaited));
+                    }
+                    (awaited, _) => told = awaited,
+                }
+                deadline = Instant::now() + READY_TIMEOUT;
+            }
         }
-        let ask =
-            || survey(endpoints, &tls, Viewing::Never, STATUS_TIMEOUT).iter().find_map(|it| it.1.ok()?.status.awaited);
-        Err(Error::NotReady { address: address.to_string(), awaited: host.block(ask) })
     }
 
     pub fn awaited(&self) -> Option<&Awaited> {

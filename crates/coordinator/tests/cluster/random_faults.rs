@@ -77,7 +77,11 @@ fn calm_down(cluster: &mut Cluster, lasting_cuts: &[(usize, usize)]) {
     cluster.run_for(ms(5000));
     // Of two voters, one that has restarted and one with an empty disk look just like an old backup and an empty disk.
     let is_one_empty = |awaited| matches!(awaited, Awaited::EmptyDisks(nodes) if nodes.len() == 1);
-    while (0..cluster.nodes.len()).filter_map(|index| cluster.awaited(index)).any(is_one_empty) {
+    // Each voter says so, and nobody else.
+    while let voters @ 1.. =
+        (0..cluster.nodes.len()).filter(|it| cluster.awaited(*it).is_some_and(is_one_empty)).count()
+    {
+        assert!(voters <= 2, "{voters} voters wait for one empty disk");
         cluster.resume();
         cluster.run_for(ms(5000));
     }
