@@ -47,6 +47,11 @@ Tests: five more cases of the same test. That of a SIGTERM from outside had the 
 
 Test: six more cases of `test_a_job_that_closes_all_descriptors_keeps_its_cluster`. Cost: a look through some twenty numbers for each such call. Not measured.
 
+**A script that was stopped between two attempts** kept only the 64 MB that were still in its file, since the values with the rest were held by its worker. Once the file is to lack a piece, that is now pinned, and its ID is
+listed beside the file. If no machine that is up has the file, `wait` says so. To have the job hold the pieces would outlast that machine too, but needs a record of its own.
+
+Test: `killed_script_keeps_only_its_last_output.py`. Cost: a save for each 4 MB beyond the first 64.
+
 ## Still open
 
 A signal is taken for a kill from outside if its sender has gone, as a grandchild may have: `submit_reruns_script_that_a_gone_process_signals.py`. The kernel tells only its PID and its user, which

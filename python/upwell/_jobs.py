@@ -78,6 +78,8 @@ def _show_last_output(driver: str, follower: Follower) -> None:
             read = _on(max(changes, key=changes.__getitem__), _script_files.read)
             for index in range(2):
                 follower.finish_with_tail(index, *upwell.get(read.remote(driver, index + 1), timeout=_NODE_PATIENCE_S))
+            return
+    print("upwell: no machine that is up has what the script may have printed", file=sys.stderr)
 
 
 def _show_warnings(driver: str, shown: int) -> int:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import os
 import pickle
@@ -12,14 +13,15 @@ import threading
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 from upwell import _descriptors, _script_files
-from upwell._native import Spooler
+from upwell._native import ObjectRef, Spooler
 from upwell._objects import get
 from upwell._process import process
 from upwell._recording import unrecorded
 from upwell._serialization import dumps
+from upwell.exceptions import RayError
 
 if TYPE_CHECKING:
-    from upwell._native import ObjectRef, Outgoing, Run, Session
+    from upwell._native import Outgoing, Run, Session
 
 OUTPUT_TOPIC = "script"
 """Of events that have a stream's index, an offset in it, and the bytes from there on as Latin-1."""
@@ -72,10 +74,13 @@ class Follower:
                 self._show(index, number * _PIECE_BYTES, get(piece))
             self._show(index, len(pieces) * _PIECE_BYTES, bytes(rest))
 
-    def finish_with_tail(self, index: int, offset: int, data: bytes) -> None:
+    def finish_with_tail(self, index: int, ids: list[str], offset: int, data: bytes) -> None:
         """For a script that has died, and so has no `Ending`."""
         with self._lock:
             self._is_over = True
+        with contextlib.suppress(RayError):  # They have expired.
+            for number, piece in enumerate(ids):
+                self._show(index, number * _PIECE_BYTES, get(ObjectRef.from_hex(piece)))
         if (missing_bytes := offset - self._shown[index].seek(0, os.SEEK_END)) > 0:
             print(f"upwell: {missing_bytes} bytes of the output have not been kept", file=sys.stderr)
             self._shown[index].truncate(offset)
@@ -119,6 +124,8 @@ class _Stream:
     @_descriptors.out_of_the_way()
     def divert(self, rest: bytes) -> None:
         self.file = _script_files.create(self._driver, self.descriptor)
+        self.ids: list[str] = []
+        """Of the pieces that can be read even if the script never ends."""
         with open(self.file, "r+b", closefd=False) as file:
             self.kept_from = file.seek(self.saved_bytes)
             file.write(rest)
@@ -127,6 +134,12 @@ class _Stream:
         os.set_blocking(self.pipe, False)
         os.dup2(writing, self.descriptor)
         os.close(writing)
+
+    def list_pieces(self) -> None:
+        """Once the file is to lack some of them."""
+        if len(self.ids) < len(self.pieces):
+            self.ids += [piece.hex() for piece in self.pieces[len(self.ids) :]]
+            _script_files.list_pieces(self._driver, self.descriptor, self.ids)
 
     def size_bytes(self) -> int:
         return os.fstat(self.file).st_size
@@ -222,6 +235,8 @@ class Output:
             # On the lease, so that it is no part of the history that a re-run is compared with.
             stream.pieces.append(self._session.put_code(dumps(stream.read(stream.saved_bytes, end))))
             self._prepare_ending()
+        if stream.kept_from or size_bytes > _script_files.KEPT_BYTES:
+            stream.list_pieces()
         if (stale_bytes := size_bytes - _script_files.KEPT_BYTES) > stream.kept_from:
             # A follower that is further behind waits for the result.
             stream.kept_from = stale_bytes

@@ -615,6 +615,29 @@ pub enum Notice {
     },
 }
 
+impl Notice {
+    pub fn is_output(&self) -> bool {
+        matches!(self, Notice::Stdout { .. } | Notice::Stderr { .. })
+    }
+
+    /// How many it would have shown.
+    pub fn lines(&self) -> u64 {
+        match self {
+            Notice::Stdout { text, .. } | Notice::Stderr { text, .. } | Notice::Warning(text) => {
+                text.lines().count() as u64
+            }
+            Notice::Saved(warning) => warning.text.lines().count() as u64,
+            Notice::Event { .. } => 0,
+        }
+    }
+
+    /// What stands in for so many, unless that is none.
+    pub fn for_dropped(lines: u64) -> Option<Notice> {
+        let text = format!("{lines} lines of output have been dropped, since this script had fallen too far behind.");
+        (lines > 0).then_some(Notice::Warning(text))
+    }
+}
+
 /// Something that a program's author must hear of, even if a node dies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Warning {

@@ -1,18 +1,25 @@
 //! What is only for people: the text that a driver is sent, and the name by which watchers know it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{collections::BTreeSet, mem};
 
 use upwell_protocol::session::{Notice, Op};
 use upwell_protocol::watch::Remark;
 
 use crate::{RecordedInputs, Session, Urgency};
 
-/// The oldest notices are dropped if nobody collects them.
-const NOTICE_LIMIT: usize = 1 << 16;
+/// Notices wait for a reader that has paused until they take this much memory. Later ones are only counted.
+const BACKLOG_LIMIT_BYTES: usize = 256 << 20;
+
+const GAP: &str = "This script has lost its connection for a while, so what its tasks and actors printed meanwhile may be \
+                   missing here. `upwell logs` has the latest lines of each living node.";
 
 #[derive(Clone, Default)]
 pub struct Notices {
-    queue: VecDeque<Notice>,
+    queue: Vec<Notice>,
+    queued_bytes: usize,
+    dropped_lines: u64,
+    /// Some has come since the session last moved.
+    has_had_output: bool,
     /// The keys of the saved warnings that this driver has had.
     warned_of: BTreeSet<String>,
 }
@@ -20,18 +27,29 @@ pub struct Notices {
 impl Notices {
     /// Returns whether it is a saved warning that is new to this driver.
     pub fn push(&mut self, notice: Notice) -> bool {
-        if matches!(&notice, Notice::Saved(warning) if !self.warned_of.insert(warning.key.clone())) {
-            return false;
+        let (is_saved, size_bytes) = match &notice {
+            Notice::Saved(warning) if !self.warned_of.insert(warning.key.clone()) => return false,
+            Notice::Saved(_) => (true, 0),
+            Notice::Warning(text) => (false, text.len()),
+            Notice::Stdout { source, text }
+            | Notice::Stderr { source, text }
+            | Notice::Event { topic: source, text } => (false, source.len() + text.len()),
+        };
+        self.has_had_output |= notice.is_output();
+        if is_saved || self.queued_bytes < BACKLOG_LIMIT_BYTES {
+            self.queued_bytes += size_of::<Notice>() + size_bytes;
+            self.queue.push(notice);
+        } else {
+            self.dropped_lines += notice.lines();
         }
-        let is_saved = |notice: &Notice| matches!(notice, Notice::Saved(_));
-        if self.queue.len() >= NOTICE_LIMIT
-            && let Some(oldest) = self.queue.iter().position(|it| !is_saved(it))
-        {
-            self.queue.remove(oldest);
+        is_saved
+    }
+
+    /// Output is not saved, so what was on its way when the connection broke has gone, and nobody has counted it.
+    pub fn note_reconnection(&mut self) {
+        if mem::take(&mut self.has_had_output) {
+            self.queue.push(Notice::Warning(GAP.to_owned()));
         }
-        let is_warning = is_saved(&notice);
-        self.queue.push_back(notice);
-        is_warning
     }
 
     pub fn is_empty(&self) -> bool {
@@ -39,7 +57,9 @@ impl Notices {
     }
 
     pub fn take(&mut self) -> Vec<Notice> {
-        self.queue.drain(..).collect()
+        self.queued_bytes = 0;
+        self.queue.extend(Notice::for_dropped(mem::take(&mut self.dropped_lines)));
+        mem::take(&mut self.queue)
     }
 }
 
@@ -48,5 +68,20 @@ impl<I: RecordedInputs> Session<I> {
     pub fn name_program(&mut self, name: String) {
         self.queue(None, Op::Remark(Remark::Name(name).into()));
         self.write(Urgency::Soon);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_no_longer_fits_is_counted() {
+        let (mut notices, text) = (Notices::default(), "x".repeat(BACKLOG_LIMIT_BYTES));
+        for text in [text, "one\ntwo\n".to_owned(), "three".to_owned()] {
+            notices.push(Notice::Stdout { source: String::new(), text });
+        }
+        assert!(matches!(&notices.take()[..], [_, Notice::Warning(text)] if text.starts_with("3 lines")));
+        assert!(notices.take().is_empty());
     }
 }

@@ -91,6 +91,7 @@ impl<I: RecordedInputs> Session<I> {
     /// A roaming driver has found its shard again, at a node that has `applied` this many of its requests.
     pub fn handle_reconnected(&mut self, now: Time, applied: u64) -> Result<(), Fault> {
         self.outputs.retain(|output| !matches!(output, Output::Request(..)));
+        self.notices.note_reconnection();
         self.requests.resume(now, applied, &mut self.outputs)
     }
 

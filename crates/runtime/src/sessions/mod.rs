@@ -28,7 +28,7 @@ pub use template::{Template, WORKER_ENVIRONMENT};
 use tracing::warn;
 use upwell_link::{leftovers::Spared, unix};
 use upwell_node::Input;
-use upwell_protocol::session::{Notice, Op, Reply};
+use upwell_protocol::session::{Op, Reply};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Duration, Map, NodeId, SessionId, Set, Time, Value, earliest};
 use wills::OpenWill;
@@ -39,7 +39,7 @@ use crate::net::{Connection, IoQueue, Line, Returned, Switchboard};
 use crate::os::{self, process::Process};
 use crate::tokens;
 
-/// Output from workers is dropped for a driver that is this far behind. Everything else is an answer, and so bounded.
+/// Output from workers is only counted for a driver that is this far behind. Everything else is an answer, and so bounded.
 const NOTICE_BACKLOG_LIMIT_BYTES: usize = 16 << 20;
 const NOTICE_BACKLOG_LIMIT_ITEMS: usize = 64 << 10;
 /// How long replies wait for a damaged blob to be fetched again. It may be gone, or its rebuild may need the very core
@@ -217,10 +217,14 @@ impl Sessions {
         if matches!(reply, Reply::OfferDormancy(_)) && !crowding::lacks_room_for(line.state.pid, sessions) {
             return;
         }
-        let far_behind = line.connection.backlog_bytes() > NOTICE_BACKLOG_LIMIT_BYTES
-            || line.state.outbox.len() > NOTICE_BACKLOG_LIMIT_ITEMS;
-        if far_behind && matches!(reply, Reply::Notice(Notice::Stdout { .. } | Notice::Stderr { .. })) {
-            return;
+        match &reply {
+            Reply::Notice(notice) if notice.is_output() && is_far_behind(line) => {
+                line.state.dropped_lines += notice.lines();
+                self.draining.insert(id);
+                return;
+            }
+            // The script may end on this reply.
+            _ => line.state.own_up_to_dropped_lines(),
         }
         line.state.note_order(&reply);
         if let Some((process, slice)) = line.state.process.as_ref().zip(slice_for(line.state.role, &reply)) {
@@ -276,6 +280,11 @@ impl Sessions {
 
     fn pump(&mut self, id: SessionId, blobs: &Blobs) -> Progress {
         let Some(Line { connection, state: session, .. }) = self.lines.writer(id.0) else { return Progress::Empty };
+        if session.dropped_lines > 0 && session.outbox.len() == 0 && !connection.wants_write() {
+            session.own_up_to_dropped_lines();
+        } else if session.dropped_lines > 0 {
+            self.draining.insert(id);
+        }
         let lender = session.local.then_some(&mut session.holdings);
         let progress = session.outbox.pump(id, connection, lender, blobs);
         match progress {
@@ -397,6 +406,10 @@ impl Sessions {
             self.stranded.values().min().copied(),
         ])
     }
+}
+
+fn is_far_behind(line: &Line<Session>) -> bool {
+    line.connection.backlog_bytes() > NOTICE_BACKLOG_LIMIT_BYTES || line.state.outbox.len() > NOTICE_BACKLOG_LIMIT_ITEMS
 }
 
 impl Drop for Sessions {

@@ -5,8 +5,8 @@ use std::process::ExitStatus;
 use upwell_link::cores::{ACTOR_SLICE, TASK_SLICE};
 use upwell_link::leftovers::Spared;
 use upwell_node::Input;
-use upwell_protocol::session::Reply;
-use upwell_protocol::wire::Hello;
+use upwell_protocol::session::{Notice, Reply};
+use upwell_protocol::wire::{Hello, NodeFrame};
 use upwell_protocol::{Duration, Kind, SessionId, Time};
 
 use super::holdings::Holdings;
@@ -38,6 +38,8 @@ pub struct Session {
     pub is_returning: bool,
     /// How much of its processor time has been counted.
     pub cpu_us: u64,
+    /// Of its workers' output, since it was last told.
+    pub dropped_lines: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -68,6 +70,13 @@ impl Session {
             Reply::Run(_) | Reply::Bundle(_) if self.engagement == Engagement::Idle => Engagement::Task,
             _ => return,
         };
+    }
+
+    pub fn own_up_to_dropped_lines(&mut self) {
+        if self.dropped_lines > 0 {
+            let notice = Notice::for_dropped(std::mem::take(&mut self.dropped_lines));
+            notice.into_iter().for_each(|notice| self.outbox.push_frame(NodeFrame::Reply(Reply::Notice(notice))));
+        }
     }
 
     pub fn note_finish(&mut self) {
