@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 from upwell import _labels, _launch, _options
 
-_STOP_TIMEOUT_S = 2
+_STOP_TIMEOUT_S = 35
+"""The node waits up to 30 s for its actors' `__ray_shutdown__` and `__del__`."""
 
 
 class Size(NamedTuple):
@@ -63,10 +64,12 @@ class EmbeddedNode:
 
     def stop(self) -> None:
         self._node.terminate()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            self._node.wait(_STOP_TIMEOUT_S)
-        if self._node.returncode is None:
-            os.killpg(self._node.pid, signal.SIGKILL)
-            self._node.wait()
-        if self._node.stdout:
-            self._node.stdout.close()
+        try:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self._node.wait(_STOP_TIMEOUT_S)
+        finally:  # Ctrl-C cuts the wait short.
+            if self._node.returncode is None:
+                os.killpg(self._node.pid, signal.SIGKILL)
+                self._node.wait()
+            if self._node.stdout:
+                self._node.stdout.close()

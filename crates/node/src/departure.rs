@@ -43,6 +43,15 @@ impl Departure {
         self.signalled_in = Some(view);
     }
 
+    /// Whether it is to wait for something that it has this much patience for.
+    pub fn lingers(&mut self, now: Time, patience: Duration) -> bool {
+        let lingers = now - self.began < patience;
+        if lingers {
+            self.asked.1 = now + REPEAT_GAP;
+        }
+        lingers
+    }
+
     /// `is_drained` says that the node's own shard has nothing more to do here.
     pub fn poll(&mut self, now: Time, me: NodeId, view: Option<&View>, has_leader: bool, is_drained: bool) -> Step {
         let Some(view) = view else { return Step::Exit("it had not joined, so it had nothing to hand over") };

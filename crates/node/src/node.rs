@@ -160,6 +160,9 @@ impl Node {
 
             Input::Command(Command::Forget(node)) => self.coordinator.forget(now, node),
             Input::Command(Command::Resume) => self.coordinator.resume(now),
+            Input::Command(Command::Stop(driver)) => {
+                self.shards.each(now, &mut self.commons, |shard, cx| shard.stop_program(cx, driver))
+            }
 
             Input::WorkerStarted(session, _) if self.is_leaving() => self.commons.outbox.push(Output::Close(session)),
             Input::WorkerStarted(session, variables) => {
@@ -518,6 +521,11 @@ impl Node {
         let Some(departure) = &mut self.departure else { return };
         let is_drained = self.shards.get(me.shard()).is_none_or(Shard::is_drained);
         let has_leader = self.coordinator.leader().is_some();
+        let is_embedded = self.commons.view.as_ref().is_some_and(|view| view.charter.durability == Durability::None);
+        if is_embedded && self.shards.get(me.shard()).is_some_and(|it| departure.lingers(now, it.patience_for_hooks()))
+        {
+            return;
+        }
         match departure.poll(now, me, self.commons.view.as_deref(), has_leader, is_drained) {
             Step::Wait => {}
             Step::Stay => self.departure = None,

@@ -346,6 +346,8 @@ pub enum Command {
     Forget(NodeId),
     /// Go on from the disks that there are, though they may be old.
     Resume,
+    /// Have this node's shards start no more of this program, but for detached actors and their own.
+    Stop(crate::CallerId),
 }
 
 /// One node's account of the cluster.

@@ -67,6 +67,19 @@ impl Sighting {
     }
 }
 
+/// With several at a time, and in no order.
+fn with_each<T: Send>(peers: &[Peer], call: impl Fn(&Peer) -> Option<T> + Sync) -> Vec<T> {
+    let (unasked, answers) = (Mutex::new(peers.iter()), Mutex::new(Vec::new()));
+    let next = || unasked.lock().expect("nothing panics under it").next();
+    let work = || {
+        for answer in std::iter::from_fn(next).filter_map(&call) {
+            answers.lock().expect("nothing panics under it").push(answer);
+        }
+    };
+    thread::scope(|scope| (0..peers.len().min(CONNECTIONS_AT_ONCE)).for_each(|_| drop(scope.spawn(work))));
+    answers.into_inner().expect("nothing panics under it")
+}
+
 impl Line {
     pub fn new(endpoints: Vec<SocketAddr>, key: &Key) -> Self {
         Line { tls: Tls::new(key), endpoints, view: None, silent: BTreeSet::new() }
@@ -115,19 +128,19 @@ impl Line {
 
     /// In the order of the nodes' IDs. One that does not answer is left out.
     pub fn ask(&self, peers: &[Peer], query: impl Fn(&Peer) -> Query + Sync) -> Vec<Sighting> {
-        let (unasked, answers) = (Mutex::new(peers.iter()), Mutex::new(Vec::new()));
-        let next = || unasked.lock().expect("nothing panics under it").next();
-        let work = || {
-            while let Some(peer) = next() {
-                if let Ok(seen) = upwell_client::observe(peer.address, &self.tls, &query(peer), ANSWER_TIMEOUT) {
-                    answers.lock().expect("nothing panics under it").push(Sighting { seen, unix_s: unix_s() });
-                }
-            }
-        };
-        thread::scope(|scope| (0..peers.len().min(CONNECTIONS_AT_ONCE)).for_each(|_| drop(scope.spawn(work))));
-        let mut answers = answers.into_inner().expect("nothing panics under it");
+        let mut answers = with_each(peers, |peer| {
+            let seen = upwell_client::observe(peer.address, &self.tls, &query(peer), ANSWER_TIMEOUT).ok()?;
+            Some(Sighting { seen, unix_s: unix_s() })
+        });
         answers.sort_by_key(Sighting::node);
         answers
+    }
+
+    /// Returns whether all have heard it.
+    pub fn command(&self, peers: &[Peer], command: upwell_protocol::Command) -> bool {
+        let tell =
+            |peer: &Peer| upwell_client::command(peer.address, &self.tls, command, ANSWER_TIMEOUT).ok().map(drop);
+        with_each(peers, tell).len() == peers.len()
     }
 
     pub fn inquire(&self, peer: &Peer, inquiry: Inquiry) -> Result<Vec<u8>, Error> {

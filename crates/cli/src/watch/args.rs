@@ -1,9 +1,9 @@
 //! The commands that watch a cluster, as their user writes them.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, str::FromStr};
 
 use clap::{Args, Subcommand, ValueEnum};
-use upwell_protocol::{NodeId, ObjectId};
+use upwell_protocol::{CallerId, NodeId, ObjectId};
 
 use crate::target::Target;
 
@@ -107,8 +107,19 @@ pub struct Logs {
 
 #[derive(Args)]
 pub struct Stop {
-    /// As `submit` or `list` printed it
-    pub job: ObjectId,
+    /// As `submit` or `list` printed it. A driver's ID stops all the work of its program
+    #[arg(value_name = "JOB", value_parser = stoppable)]
+    pub job: Stoppable,
     #[command(flatten)]
     pub target: Target,
+}
+
+#[derive(Clone, Copy)]
+pub enum Stoppable {
+    Work(ObjectId),
+    Program(CallerId),
+}
+
+fn stoppable(text: &str) -> Result<Stoppable, <ObjectId as FromStr>::Err> {
+    text.parse().map(Stoppable::Program).or_else(|_| text.parse().map(Stoppable::Work))
 }

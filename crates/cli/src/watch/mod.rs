@@ -17,7 +17,7 @@ use upwell_protocol::{CallerId, ObjectId};
 use upwell_watch::listing::{SCRIPT_CLASS, SCRIPT_METHOD};
 use upwell_watch::{Line, NODES_PER_S, Site, words};
 
-use self::args::{Dashboard, Explain, Logs, Stop, Verb};
+use self::args::{Dashboard, Explain, Logs, Stop, Stoppable, Verb};
 use crate::error::Error;
 use crate::python::Python;
 use crate::target::Target;
@@ -140,6 +140,15 @@ fn logs(Logs { target, node, follow, json }: &Logs) -> Result<(), Error> {
 /// Watching changes nothing, so this only finds out what the ID is, and leaves the rest to a driver.
 fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
     let mut line = line(target)?;
+    let job = match job {
+        Stoppable::Work(job) => job,
+        Stoppable::Program(driver) if !functions_of(&mut line, *driver)?.is_empty() => {
+            stop_program(&mut line, *driver, target, python)?;
+            say("The program's work has been stopped, and no more of it will start.");
+            return Ok(());
+        }
+        Stoppable::Program(driver) => return Err(Error::NothingToStop(format!("No node has work of {driver}."))),
+    };
     let explanation = upwell_watch::explain(&mut line, *job)?;
     let found = match explanation.job {
         Some(found) => Some(found),
@@ -147,7 +156,9 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
     };
     let Some(found) = found else {
         let driver = job.task.caller;
-        if has_run_script(&mut line, driver)? && stop_program(&mut line, driver, target, python)? {
+        // Such a driver is an `upwell submit`, and has made nothing but the job.
+        let has_run_script = functions_of(&mut line, driver)?.iter().any(|name| name == SCRIPT_METHOD);
+        if has_run_script && stop_program(&mut line, driver, target, python)? {
             say("The script had ended. What it had left running has been stopped.");
             return Ok(());
         }
@@ -186,12 +197,22 @@ fn successor_of(line: &mut Line, job: ObjectId) -> Result<Option<JobReport>, Err
     Ok(call.map(|call| upwell_watch::explain(line, call)).transpose()?.and_then(|it| it.job))
 }
 
-/// Such a driver is an `upwell submit`, and has made nothing but the job.
-fn has_run_script(line: &mut Line, driver: CallerId) -> Result<bool, Error> {
-    let peers = line.peers(None)?;
-    let sightings = line.ask(&peers, |_| Query { programs: u32::MAX, ..Query::default() });
-    let mut programs = sightings.into_iter().flat_map(|sighting| sighting.seen.account.programs);
-    Ok(programs.any(|it| it.driver == driver && it.functions.iter().any(|(name, _)| name == SCRIPT_METHOD)))
+/// Those that the driver's program has run or is to run, as far as living nodes remember.
+fn functions_of(line: &mut Line, driver: CallerId) -> Result<Vec<String>, Error> {
+    let (peers, mut names) = (line.peers(None)?, Vec::new());
+    for sighting in line.ask(&peers, |_| Query {
+        driver: Some(driver),
+        programs: u32::MAX,
+        tasks: 1,
+        actors: 1,
+        ..Query::default()
+    }) {
+        let account = sighting.seen.account;
+        let programs = account.programs.into_iter().filter(|program| program.driver == driver);
+        names.extend(programs.flat_map(|program| program.functions).map(|(name, _)| name));
+        names.extend(account.jobs.into_iter().map(|job| job.label));
+    }
+    Ok(names)
 }
 
 /// Ends every task and actor that has this driver, however it came about, but for detached actors and their own.
@@ -203,7 +224,9 @@ fn stop_program(line: &mut Line, driver: CallerId, target: &Target, python: &Pyt
         let peers = line.peers(None)?;
         let sightings =
             line.ask(&peers, |_| Query { driver: Some(driver), tasks: u32::MAX, actors: u32::MAX, ..Query::default() });
-        let is_complete = sightings.len() == peers.len();
+        // Only after looking, so that the first round can tell whether there was anything.
+        let is_complete =
+            line.command(&peers, upwell_protocol::Command::Stop(driver)) && sightings.len() == peers.len();
         let jobs = sightings.into_iter().flat_map(|sighting| sighting.seen.account.jobs);
         let work: Vec<_> = jobs
             .filter(|job| job.callee.is_none() && !matches!(job.state, State::Dead(_)))

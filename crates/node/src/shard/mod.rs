@@ -16,13 +16,13 @@ use upwell_protocol::replication::Position;
 use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Displaced, Duty, Epoch, Forwarded, GroupId, Lsn, Mail, Need, NodeId, Resources,
-    SessionId, ShardId, TaskId, Time, earliest,
+    BlobId, CallerId, Counts, Displaced, Duration, Duty, Epoch, Failure, Forwarded, GroupId, Lsn, Mail, Need, NodeId,
+    Resources, SessionId, ShardId, TaskId, Time, earliest,
 };
 use upwell_store::tables::{Effect, Record};
 
 pub use self::execution::recording::{Cue, Player, Recording};
-use self::execution::{Executor, Interruptions, captures};
+use self::execution::{Executor, FAREWELL_TIMEOUT, Interruptions, captures};
 use self::inspection::Inspection;
 pub(crate) use self::log::Reached;
 use self::log::{Advances, Deferred, Ledger, Lookout, Mailer, Mark, Snapshots, Sweeper, Waiter, forwarding, retention};
@@ -35,6 +35,9 @@ use crate::blobs::Blobs;
 use crate::context::Context;
 use crate::io::Output;
 use crate::replay::Inheritance;
+
+/// For an actor with hooks to finish the calls that come before them, once its private node has been told to end.
+const LAST_CALLS_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Shard {
     ledger: Ledger,
@@ -257,6 +260,11 @@ impl Shard {
         let Some(job) = self.ledger.tables().job(id) else { return };
         if job.group().is_some() {
             return self.planner.consider(cx.now, &self.ledger, id.group());
+        }
+        if self.ledger.tables().stops().forbid(job) {
+            let cancelled = || Failure::Cancelled { function: job.spec().label.clone() };
+            let failure = job.actor.as_ref().map_or_else(cancelled, |actor| actor.died("its program was stopped"));
+            return self.ledger.commit(cx, Record::Fail { job: id, failure });
         }
         if let Some(group) = job.spec().group() {
             self.seats.watch(cx, &mut self.ledger, group);
@@ -497,6 +505,22 @@ impl Shard {
     }
 
     /// Whether handing the shard over would cost no work. One that came home during the drain has started none.
+    pub fn stop_program(&mut self, cx: &mut Context, driver: CallerId) {
+        if !self.ledger.tables().stops().contains(driver) {
+            self.ledger.commit(cx, Record::Stop(driver));
+        }
+    }
+
+    /// How long a node whose script has ended waits for `__ray_shutdown__` and `__del__`, as things stand.
+    pub fn patience_for_hooks(&self) -> Duration {
+        let actors =
+            self.ledger.tables().open_jobs().filter(|job| !job.is_detached).filter_map(|job| job.actor.as_ref());
+        let hooked = actors.filter(|actor| actor.spec.extras.as_ref().is_some_and(|extras| extras.says_farewell));
+        let living = hooked.filter(|actor| actor.death.is_none());
+        let patiences = living.map(|actor| if actor.is_dismissed { FAREWELL_TIMEOUT } else { LAST_CALLS_PATIENCE });
+        patiences.chain(self.interruptions.has_departing().then_some(FAREWELL_TIMEOUT)).max().unwrap_or_default()
+    }
+
     pub fn is_drained(&self) -> bool {
         self.drain.as_ref().is_none_or(|drain| drain.is_done(&self.ledger))
     }

@@ -38,6 +38,7 @@ mod record;
 mod restarts;
 mod savepoints;
 mod sources;
+mod stops;
 mod streams;
 mod submissions;
 mod succession;
@@ -64,6 +65,7 @@ pub use record::{By, Envelope, MoveReason, Record, Slot};
 pub use savepoints::{Prefix, Savepoint};
 use serde::{Deserialize, Serialize};
 pub use sources::Sources;
+pub use stops::Stops;
 pub use streams::is_news;
 use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, Spec, TaskId, codec};
 pub use warnings::Warnings;
@@ -98,6 +100,8 @@ pub struct Tables {
     warnings: Warnings,
     #[serde(with = "upwell_protocol::codec::appended")]
     sources: Sources,
+    #[serde(with = "upwell_protocol::codec::appended")]
+    stops: Stops,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -180,6 +184,7 @@ impl Tables {
             streams: BTreeMap::new(),
             warnings: Warnings::default(),
             sources: Sources::default(),
+            stops: Stops::default(),
         }
     }
 
@@ -223,6 +228,10 @@ impl Tables {
 
     pub fn sources(&self) -> &Sources {
         &self.sources
+    }
+
+    pub fn stops(&self) -> &Stops {
+        &self.stops
     }
 
     pub fn warnings(&self) -> &Warnings {

@@ -222,6 +222,8 @@ pub enum Record {
     DropChain(TaskId),
     /// The job cannot be restored from its chain, so it goes back to its history.
     FallBackFromChain(TaskId),
+    /// No more of this program is to be started.
+    Stop(CallerId),
 }
 
 /// Who asked, and so who holds what was made.

@@ -101,6 +101,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
 
         Record::Absence { driver, is_absent, shards } => absences::announce(d, driver, is_absent, shards),
         Record::Estate(driver, ruling) => estates::rule(d, driver, ruling),
+        Record::Stop(driver) => tables.stops.add(driver),
         Record::Warn(driver, warning) => d.send(driver.shard, Letter::Warn(driver, warning)),
         Record::Group(group, decision) => groups::decide(d, group, decision),
 

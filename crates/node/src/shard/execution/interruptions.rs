@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::shard::log::Ledger;
 
 /// How long an actor whose last handle has gone may take over its hooks, and then its worker over its exit.
-pub(super) const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A link is brief, so one that runs for this long when it is run again cannot have had a result before.
 const HANG_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a dormant task has to get back to where it was, so that it can be interrupted there and clean up.
@@ -88,6 +88,10 @@ impl Interruptions {
 
     pub fn is_silenced(&self, worker: SessionId) -> bool {
         self.silenced.contains(&worker)
+    }
+
+    pub fn has_departing(&self) -> bool {
+        !self.departing.is_empty()
     }
 
     pub fn is_departing(&self, worker: SessionId) -> bool {

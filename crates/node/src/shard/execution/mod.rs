@@ -27,5 +27,5 @@ pub(crate) use self::attempt::{Attempt, Verdict};
 pub(crate) use self::checkpoints::fallbacks;
 pub(crate) use self::divergence::{Asks, Question, judge_background};
 pub(crate) use self::executor::Executor;
-pub(crate) use self::interruptions::Interruptions;
+pub(crate) use self::interruptions::{FAREWELL_TIMEOUT, Interruptions};
 pub(crate) use self::matcher::Matcher;

@@ -1,0 +1,33 @@
+//! The programs that an operator has stopped. A chain of brief tasks is never where a command last saw it, so each shard
+//! remembers to start no more of it.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::CallerId;
+
+use super::job::Job;
+
+/// By then nothing of the oldest is on its way anywhere.
+const MAX_STOPPED_PROGRAMS: usize = 256;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Stops(VecDeque<CallerId>);
+
+impl Stops {
+    pub fn contains(&self, driver: CallerId) -> bool {
+        self.0.contains(&driver)
+    }
+
+    /// Whether the job is not to be started.
+    pub fn forbid(&self, job: &Job) -> bool {
+        !job.is_detached && self.contains(job.spec().driver)
+    }
+
+    pub(super) fn add(&mut self, driver: CallerId) {
+        if self.0.len() == MAX_STOPPED_PROGRAMS {
+            self.0.pop_front();
+        }
+        self.0.push_back(driver);
+    }
+}
