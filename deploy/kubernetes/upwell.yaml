@@ -86,6 +86,8 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /data}
+            # An actor's snapshot may need the libraries of the image before an update, which are kept here.
+            - {name: data, mountPath: /var/tmp, subPath: var-tmp}
             - {name: key, mountPath: /key, readOnly: true}
             - {name: scripts, mountPath: /scripts, readOnly: true}
       volumes:

@@ -6,4 +6,7 @@
 
 **Cause.** The gauge reads only the root of cgroup v2.
 
-**Still open.** `tests/bugs/limits/backlog_ignores_its_cgroup.py` shows it. No fix has been tried.
+**Fix.** There were three readers of cgroups, which disagreed. `link/src/memory.rs` is now the only one. It reads the process's own group and each above it, in both versions, and goes by whichever has the least
+left, the machine included. Images ask it too, and so now see a limit of version 1.
+
+**Tests.** `tests/bugs/limits/backlog_ignores_its_cgroup.py` under version 1. Version 2 is tested only on made-up files.

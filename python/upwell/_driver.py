@@ -182,9 +182,9 @@ def init(
     """Connects to a cluster, and returns a context manager with its `address_info`. First use does this by itself.
 
     Args:
-        address: as printed by `upwell up`. The default is the one in UPWELL_ADDRESS, or else that of the cluster that
-            was started on this machine without --dir. If there is none, "auto" fails, while None, like "local", starts
-            one node that ends with this process.
+        address: as printed by `upwell up`. The default is the one in UPWELL_ADDRESS or RAY_ADDRESS, or else that of the
+            cluster that was started on this machine without --dir. If there is none, "auto" fails, while None, like
+            "local", starts one node that ends with this process.
         num_cpus, num_gpus, resources, labels, object_store_memory: what that one node has. By default, the machine's.
             They have no effect on a cluster that is running.
         namespace: where this program's actors have their names. By default, one of its own.
@@ -231,7 +231,8 @@ def init(
         local_mode = local_mode or bool(os.environ.get("UPWELL_LOCAL_MODE"))
         found = None if local_mode else resolve(address)
         if found and address is None and not os.environ.get("UPWELL_ADDRESS"):
-            print(f'upwell: using the cluster at {found}. init("local") starts a private one.', file=sys.stderr)
+            why = ", as RAY_ADDRESS says" if os.environ.get("RAY_ADDRESS") else ""
+            print(f'upwell: using the cluster at {found}{why}. init("local") starts a private one.', file=sys.stderr)
         driver = _connect(found, size, namespace, log_to_driver is not False)
         try:
             if run_ahead:
@@ -370,7 +371,7 @@ def _check_keywords(others: dict[str, Any]) -> None:
 def resolve(address: str | None) -> str | None:
     """None stands for an embedded cluster."""
     if address in (None, "auto"):
-        address = os.environ.get("UPWELL_ADDRESS") or address
+        address = os.environ.get("UPWELL_ADDRESS") or os.environ.get("RAY_ADDRESS") or address
     if address is None:
         return running_here()
     if address == "auto" and not started_here and (socket := os.environ.get("UPWELL_SOCKET")):

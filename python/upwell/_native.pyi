@@ -92,6 +92,9 @@ def die_with_children() -> None:
 def trap_termination() -> None:
     """Has SIGTERM call `die_with_children` at once, until another handler is set."""
 
+def free_memory_bytes() -> int:
+    """Of the machine or of a control group that this process is in, whichever has the least."""
+
 def die_with_parent() -> None:
     """PR_SET_PDEATHSIG with SIGKILL."""
 

@@ -236,9 +236,10 @@ def test_a_job_has_ended_only_if_slurm_says_so(monkeypatch):
     assert has_ended(job + 1000)  # As for one that Slurm has forgotten.
 
 
-def test_it_works_inside_a_batch_job(tmp_path):
+@pytest.mark.parametrize("flags", ["", "--nodes 2 --exclusive"])
+def test_it_works_inside_a_batch_job(tmp_path, flags):
     (tmp_path / "main.py").write_text("import ray; print(ray.cluster_resources()['CPU'], 'cores')")
-    line = f"srun {UPWELL} slurm --durability memory main.py"
+    line = f"srun {flags} {UPWELL} slurm --durability memory main.py"
     sh("sbatch", "--nodes=2", "--exclusive", f"--chdir={tmp_path}", "--output=output", "--wrap", line)
     until(lambda: not output("squeue", "--noheader"))
     assert "4.0 cores" in (tmp_path / "output").read_text()

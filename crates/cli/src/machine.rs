@@ -1,10 +1,11 @@
 //! What this machine has, from which a node's defaults follow.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::{env, fs, ops::RangeInclusive, thread};
 
 use serde::{Deserialize, Serialize};
+use upwell_link::memory;
 use upwell_protocol::{Resources, UNIT};
 
 use crate::args::{Amounts, Size};
@@ -31,7 +32,8 @@ impl Share {
         // This respects both the process's affinity and its cgroup's quota.
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let cores = cores.min(slurm::allocated_cores().unwrap_or(usize::MAX));
-        let memory_bytes = memory_bytes().min(slurm::allocated_memory_bytes().unwrap_or(u64::MAX)) / u64::from(nodes);
+        let limits = [memory::limit_bytes(), slurm::allocated_memory_bytes(gpus())];
+        let memory_bytes = limits.into_iter().flatten().fold(physical_bytes(), u64::min) / u64::from(nodes);
         let usual_store_bytes = memory_bytes / 100 * STORE_PERCENT_OF_MEMORY;
         let mut resources = size.resources.clone().unwrap_or_default();
         resources.entry("memory".to_owned()).or_insert((memory_bytes - usual_store_bytes) as f64);
@@ -78,28 +80,31 @@ fn source_ip(destination: SocketAddr) -> Option<IpAddr> {
     Some(socket.local_addr().ok()?.ip())
 }
 
+fn physical_bytes() -> u64 {
+    let system = rustix::system::sysinfo();
+    system.totalram * u64::from(system.mem_unit)
+}
+
 fn gpus() -> usize {
     match env::var("CUDA_VISIBLE_DEVICES") {
-        Ok(list) => list.split(',').take_while(|device| !device.is_empty() && !device.starts_with('-')).count(),
+        Ok(list) => count_devices(&list),
         Err(_) => fs::read_dir("/proc/driver/nvidia/gpus").map_or(0, Iterator::count),
     }
 }
 
-/// The machine's memory, or the tightest limit of the cgroups that this process is in.
-fn memory_bytes() -> u64 {
-    let system = rustix::system::sysinfo();
-    let physical_bytes = system.totalram * u64::from(system.mem_unit);
-    let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limit_files = memberships.lines().filter_map(|line| match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-        [_, "", group] => Some(("/sys/fs/cgroup", group, "memory.max")),
-        [_, "memory", group] => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
-        _ => None,
-    });
-    let limits = limit_files.flat_map(|(root, group, file)| {
-        Path::new(group.trim_start_matches('/'))
-            .ancestors()
-            .filter_map(move |group| fs::read_to_string(Path::new(root).join(group).join(file)).ok())
-            .filter_map(|limit| limit.trim().parse::<u64>().ok())
-    });
-    limits.fold(physical_bytes, u64::min)
+/// As CUDA does, which stops at the first that is neither a number nor an ID. Slurm says `NoDevFiles` for none.
+fn count_devices(list: &str) -> usize {
+    let is_device = |name: &&str| name.parse::<u32>().is_ok() || name.starts_with("GPU-") || name.starts_with("MIG-");
+    list.split(',').map(str::trim).take_while(is_device).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_numbers_and_ids_are_devices() {
+        let lists = ["", "NoDevFiles", "none", "-1", "0,2,-1,1", "0, 1", "GPU-8932f937,MIG-c1d2"];
+        assert_eq!(lists.map(count_devices), [0, 0, 0, 0, 2, 2, 2]);
+    }
 }

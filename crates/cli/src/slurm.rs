@@ -41,10 +41,13 @@ pub fn allocated_cores() -> Option<usize> {
     amount("SLURM_CPUS_ON_NODE").map(|cores| cores as usize)
 }
 
-pub fn allocated_memory_bytes() -> Option<u64> {
+pub fn allocated_memory_bytes(visible_gpus: usize) -> Option<u64> {
     // A shell that `salloc` starts on a login machine has the sizes of memory too, but not this.
     let cores = amount("SLURM_CPUS_ON_NODE")?;
-    let mebibytes = amount("SLURM_MEM_PER_NODE").or_else(|| Some(amount("SLURM_MEM_PER_CPU")? * cores))?;
+    let gpus = amount("SLURM_GPUS_ON_NODE").unwrap_or(visible_gpus as u64);
+    // A site's default for each core may be there besides the one that the user has asked for.
+    let ways = [("SLURM_MEM_PER_GPU", gpus), ("SLURM_MEM_PER_NODE", 1), ("SLURM_MEM_PER_CPU", cores)];
+    let mebibytes = ways.into_iter().find_map(|(each, count)| Some(amount(each)? * count).filter(|it| *it > 0))?;
     Some(mebibytes << 20)
 }
 

@@ -7,6 +7,7 @@ pub mod boot;
 pub mod cores;
 pub mod frame;
 pub mod leftovers;
+pub mod memory;
 pub mod private;
 pub mod tls;
 pub mod unix;

@@ -115,6 +115,11 @@ mod _native {
     }
 
     #[pyfunction]
+    fn free_memory_bytes() -> u64 {
+        upwell_link::memory::usage().map_or(u64::MAX, |usage| usage.free_bytes())
+    }
+
+    #[pyfunction]
     fn die_with_parent() -> io::Result<()> {
         Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
     }

@@ -9,6 +9,7 @@ use std::{io, mem, thread};
 use mio::{Events, Poll};
 use tracing::{error, info, warn};
 use upwell_link::Spinner;
+use upwell_link::memory;
 use upwell_node::{Config, Input, Limits, Node, Output};
 use upwell_protocol::watch::{Account, Observation, Query, Usage};
 use upwell_protocol::wire::NodeFrame;
@@ -398,7 +399,8 @@ impl<C: Core> Life<C> {
                 let (worker_cpu_us, blob_bytes) = (self.sessions.worker_cpu_us(), self.blobs.size_bytes());
                 let mut account = self.core.account(now, &query);
                 account.jobs.iter_mut().for_each(|job| job.pid = job.worker.and_then(|it| self.sessions.pid_of(it)));
-                let (memory_used_bytes, memory_bytes) = os::memory::usage().unwrap_or_default();
+                let memory::Usage { used_bytes: memory_used_bytes, all_bytes: memory_bytes } =
+                    memory::usage().unwrap_or_default();
                 let observation = Observation {
                     status: Status { view: None, ..self.status() },
                     incarnation: self.incarnation,
@@ -529,5 +531,5 @@ fn blocked_tasks(options: &crate::Options) -> usize {
 /// A shorter backlog is unlikely to be what has taken the memory.
 fn backlog() -> u64 {
     const JOB_BYTES: u64 = 4 << 10;
-    os::memory::usage().map_or(u64::MAX, |(_, all_bytes)| all_bytes / JOB_BYTES)
+    memory::limit_bytes().map_or(u64::MAX, |all_bytes| all_bytes / JOB_BYTES)
 }

@@ -125,6 +125,7 @@ def main(home: str, encoded_options: str, *script: str) -> int | str:
     _on_stop(lambda number: sys.exit(128 + number))  # Until there is work to protect.
     try:
         machines = allocation.machines()
+        allocation.export_cores()
         allocation.export_memory()
         if options.join is not None:
             lend(Path(home), options, options.join)

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use upwell_link::memory::{self, Usage};
 use upwell_protocol::{Duration, Time};
 
 const MEASURING_GAP: Duration = Duration::from_millis(50);
@@ -18,7 +19,7 @@ pub struct Gauge {
 
 impl Gauge {
     pub fn new(has_log: bool) -> Self {
-        let all_bytes = usage().map_or(u64::MAX, |(_, all_bytes)| all_bytes);
+        let all_bytes = memory::limit_bytes().unwrap_or(u64::MAX);
         Gauge { has_log, all_bytes, is_short: false, next_at: Time::default() }
     }
 
@@ -38,7 +39,7 @@ impl Gauge {
         if own_bytes < self.all_bytes / NOTABLE_RATIO {
             return Some(false);
         }
-        let (used_bytes, all_bytes) = usage()?;
+        let Usage { used_bytes, all_bytes } = memory::usage()?;
         let growth_bytes = if self.has_log { own_bytes + own_bytes / 2 } else { own_bytes / 2 };
         Some(used_bytes.max(own_bytes) + growth_bytes > all_bytes)
     }
@@ -49,25 +50,4 @@ fn own_bytes() -> Option<u64> {
     let text = fs::read_to_string("/proc/self/statm").ok()?;
     let mut pages = text.split_whitespace().skip(1).map(|word| word.parse::<u64>().ok());
     Some(pages.next()??.saturating_sub(pages.next()??) * rustix::param::page_size() as u64)
-}
-
-/// Used bytes and all bytes: of the container if it has a limit, and otherwise of the machine.
-pub fn usage() -> Option<(u64, u64)> {
-    of_container().or_else(of_machine)
-}
-
-fn of_container() -> Option<(u64, u64)> {
-    let read = |file| fs::read_to_string(format!("/sys/fs/cgroup/memory.{file}")).ok();
-    let (limit, current): (u64, u64) = (read("max")?.trim().parse().ok()?, read("current")?.trim().parse().ok()?);
-    Some((current.saturating_sub(field(&read("stat")?, "inactive_file")?), limit))
-}
-
-fn of_machine() -> Option<(u64, u64)> {
-    let text = fs::read_to_string("/proc/meminfo").ok()?;
-    let (all_kib, available_kib) = (field(&text, "MemTotal:")?, field(&text, "MemAvailable:")?);
-    Some((all_kib.saturating_sub(available_kib) << 10, all_kib << 10))
-}
-
-fn field(text: &str, name: &str) -> Option<u64> {
-    text.split_whitespace().skip_while(|word| *word != name).nth(1)?.parse().ok()
 }

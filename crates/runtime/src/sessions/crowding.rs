@@ -8,8 +8,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use rustix::process::{Resource, getrlimit};
-
-use crate::os;
+use upwell_link::memory;
 
 const MAX_SESSIONS: u64 = 2_048;
 /// Each worker takes a few descriptors and threads, and others need some too.
@@ -30,9 +29,9 @@ enum Room {
 }
 
 pub fn lacks_room_for(worker: u32, sessions: usize) -> bool {
-    let in_container = fs::read_to_string("/sys/fs/cgroup/pids.max").ok().and_then(|text| text.trim().parse().ok());
-    let limits = [getrlimit(Resource::Nofile).current, getrlimit(Resource::Nproc).current, in_container];
-    let room = room(sessions as u64, limits.into_iter().flatten().min(), os::memory::usage());
+    let limits = [getrlimit(Resource::Nofile).current, getrlimit(Resource::Nproc).current, memory::process_limit()];
+    let usage = memory::usage().map(|usage| (usage.used_bytes, usage.all_bytes));
+    let room = room(sessions as u64, limits.into_iter().flatten().min(), usage);
     chosen_bound().is_some() || room == Room::Full || (room == Room::Crowded && has_extensions(worker) == Some(false))
 }
 
