@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Still open.** The kernel does not say when a child ended, so one of those three kinds still costs a retry or a restart, however long ago that was, unless it has been waited for (`commands/slurm_preemption_after_a_child_was_ended.py`). No fix has been tried.
+**One of those three kinds** still cost a retry, however long ago it had ended, since the kernel does not say when that was (`commands/slurm_preemption_after_a_child_was_ended.py`). Under Slurm a worker now notes
+each SIGCHLD, and spares a child that had ended half a second before the warning. One whose end was not noted counts as before. The cost: there, a native `sleep` may be cut short when a child ends.

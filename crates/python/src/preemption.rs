@@ -7,13 +7,21 @@ use std::fmt::Arguments;
 use std::io::{Cursor, Write};
 use std::mem::{self, MaybeUninit};
 use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{ffi::CStr, ptr};
 
 use pyo3::prelude::*;
 use rustix::fs::{Mode, OFlags, RawDir};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, getpid, kill_process, waitid};
+use rustix::time::{ClockId, clock_gettime};
 
 const PEEK: WaitIdOptions = WaitIdOptions::EXITED.union(WaitIdOptions::NOHANG).union(WaitIdOptions::NOWAIT);
+/// Slurm signals the processes of a job within this time of each other.
+const WARNING_SPREAD_MS: u64 = 500;
+const PID_BITS: u32 = 22;
+
+/// When some children ended, each above its PID. The kernel does not keep that.
+static ENDS: [AtomicU64; 251] = [const { AtomicU64::new(0) }; 251];
 
 /// Takes the place of the interpreter's handler, which only the main thread runs, and perhaps much later.
 #[pyfunction]
@@ -25,12 +33,31 @@ pub fn trap_termination() {
         // SAFETY: as above.
         unsafe { *libc::__errno_location() = error };
     }
-    // SAFETY: all zeros is a valid action, and the handler has the signature that is asked for.
+    extern "C" fn note_end(_signal: libc::c_int, info: *mut libc::siginfo_t, _context: *mut libc::c_void) {
+        // SAFETY: the kernel has filled it in, for a signal that has a sender.
+        let pid = unsafe { (*info).si_pid() }.cast_unsigned();
+        ENDS[pid as usize % ENDS.len()].store(now_ms() << PID_BITS | u64::from(pid), Relaxed);
+    }
+    // SAFETY: all zeros is a valid action, and each handler has the signature that its flags ask for.
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();
         (action.sa_sigaction, action.sa_flags) = (handle as *const () as libc::sighandler_t, libc::SA_RESTART);
         libc::sigaction(libc::SIGTERM, &action, ptr::null_mut());
+        action.sa_sigaction = note_end as *const () as libc::sighandler_t;
+        action.sa_flags |= libc::SA_SIGINFO | libc::SA_NOCLDSTOP;
+        libc::sigaction(libc::SIGCHLD, &action, ptr::null_mut());
     }
+}
+
+fn now_ms() -> u64 {
+    let now = clock_gettime(ClockId::Monotonic);
+    (now.tv_sec * 1_000 + now.tv_nsec / 1_000_000).cast_unsigned()
+}
+
+/// False if its end was not noted, as when two signals were merged or the code has a handler of its own.
+fn has_long_ended(pid: u32) -> bool {
+    let end = ENDS[pid as usize % ENDS.len()].load(Relaxed);
+    end % (1 << PID_BITS) == u64::from(pid) && now_ms().saturating_sub(end >> PID_BITS) > WARNING_SPREAD_MS
 }
 
 #[pyfunction]
@@ -56,7 +83,7 @@ fn spares_all_children() -> Option<bool> {
     Some(count > 0) // Or else another thread has just seen one end.
 }
 
-/// It ignores the signal, as `multiprocessing`'s resource tracker does, or has ended for another reason.
+/// It ignores the signal, as `multiprocessing`'s resource tracker does, or has ended earlier or for another reason.
 fn spares(pid: &str) -> Option<bool> {
     const IGNORED_AFTER_NAME: usize = 30;
     let mut buffer = [0; 1024];
@@ -65,11 +92,12 @@ fn spares(pid: &str) -> Option<bool> {
     let mut has_it = || Some(masks.next()?.parse::<u64>().ok()? & (1 << (libc::SIGTERM - 1)) != 0);
     let (ignores, handles) = (has_it()?, has_it()?);
     // One with a handler may have just answered the signal by exiting, with any status.
-    let ended = waitid(WaitId::Pid(Pid::from_raw(pid.parse().ok()?)?), PEEK).ok()?.filter(|_| !handles);
+    let ended = waitid(WaitId::Pid(Pid::from_raw(pid.parse().ok()?)?), PEEK).ok()?;
+    let is_old = ended.is_some() && has_long_ended(pid.parse().ok()?);
     let is_by_it = |end: WaitIdStatus| {
         end.terminating_signal() == Some(libc::SIGTERM) || end.exit_status() == Some(128 + libc::SIGTERM)
     };
-    Some(ignores || ended.is_some_and(|end| !is_by_it(end)))
+    Some(ignores || is_old || ended.is_some_and(|end| !handles && !is_by_it(end)))
 }
 
 /// `None` unless all of it fits.

@@ -1,7 +1,6 @@
-# Bug O290: open.
-# Symptom: "got WorkerCrashedError, expected"
+# Bug O290: fixed.
 """A task has ended its child by SIGTERM, and has not waited for it. Later its lent Slurm job is preempted. Its worker
-kills itself, and with `max_retries=0` the task fails. It should be drained."""
+kills itself, and with `max_retries=0` the task fails. Right: it is drained."""
 
 import contextlib
 
