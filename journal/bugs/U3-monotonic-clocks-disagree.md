@@ -11,10 +11,13 @@ the two boots by the wall clock, which its template works out once. A worker tha
 
 **Tests.** `tests/bugs/durability/event_loop_has_another_clock.py` and `reboot_splits_the_clock.py`.
 
-Still open: a driver's clock is its machine's own, so on any machine but the founder's, or after a reboot, it differs from the workers', even those beside it
+A driver's clock is its machine's own, so on any machine but the founder's, or after a reboot, it differs from the workers', even those beside it
 (`drivers_clock_is_another.py`). To move it at `init()` would break the deadlines that the driver already had.
 
 **Cost.** The charter and the welcome have another field. Machines agree only as well as their wall clocks do.
 
 **No engine can give all of this.** Let a driver read its clock before `init()`, and an actor that is already running read its own, a day apart. Each must go on from its own reading, or a deadline that it holds is wrong by a day.
 So they cannot agree afterwards, and a task that is compared with both must differ from one. A clock for each program, set by its driver, would only move the difference, to between its tasks and another program's actor on the same machine. Use `time.time()` for a deadline that leaves its process.
+
+**The most that can be done** is to set the clock before the script's first line. `upwell run` now asks the cluster for its founder's boot, and where that is another, a `sitecustomize` shifts Python's clocks.
+The claim is dropped for a script that `python` starts, and the guarantees say why. The cost is one request at each `upwell run`.

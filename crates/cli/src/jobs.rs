@@ -2,15 +2,18 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::{self, Command, Stdio};
-use std::{io::Write, path::PathBuf, thread};
+use std::{fs, io::Write, path::PathBuf, thread, time::Duration};
 
-use upwell_link::KEY_FILE_VARIABLE;
+use upwell_client::Viewing;
+use upwell_link::{KEY_FILE_VARIABLE, boot, tls::Tls};
 use upwell_protocol::{CallerId, ObjectId};
 
 use crate::args::{Mode, Run, Submit, Wait};
 use crate::error::{At, Error};
 use crate::python::Python;
 use crate::target::{ADDRESS_VARIABLE, Target};
+
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run(args: &Run, python: &Python) -> Result<(), Error> {
     if args.drill {
@@ -24,8 +27,19 @@ pub fn run(args: &Run, python: &Python) -> Result<(), Error> {
     }
     if *debug {
         command.env("UPWELL_LOCAL_MODE", "1");
+    } else {
+        command.envs(clock_of(target).map(|clock| ("UPWELL_CLOCK", clock)));
     }
     Err(command.args(script).exec()).at(&python.executable)
+}
+
+/// This boot, and how far the cluster's monotonic clock is ahead of its own. `None` if they agree, or no node answers.
+fn clock_of(target: &Target) -> Option<String> {
+    let (endpoints, key) = target.contacts().ok()?;
+    let answers = upwell_client::survey(endpoints, &Tls::new(&key), Viewing::Always, CLOCK_TIMEOUT);
+    let founder = answers.into_iter().find_map(|(_, answer)| answer.ok()?.status.view)?.charter.boot?;
+    let (own, id) = (boot::this_boot(), fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?);
+    (own.id != founder.id).then(|| format!("{} {}", id.trim(), own.wall_ns.saturating_sub(founder.wall_ns)))
 }
 
 fn drill(Run { mode, cpus, gpus, resources, script, .. }: &Run, python: &Python) -> Result<(), Error> {

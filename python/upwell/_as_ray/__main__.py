@@ -6,5 +6,6 @@ import sys
 from upwell._as_ray import FOLDER
 
 if __name__ == "__main__":
-    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [FOLDER, os.environ.get("PYTHONPATH")]))
+    clock = os.environ.get("UPWELL_CLOCK") and os.path.join(os.path.dirname(FOLDER), "clock")
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [clock, FOLDER, os.environ.get("PYTHONPATH")]))
     os.execv(sys.executable, [sys.executable, *sys.argv[1:]])
