@@ -240,7 +240,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [M2](bugs/M2-small-calls.md): the calls since a checkpoint kill nodes. **Still open, in whole or in part.**
 - [M3](bugs/M3-checkpoint-kills.md): a checkpoint kills a large actor. **Still open, in whole or in part.**
 - [M4](bugs/M4-large-value.md): one large value kills smaller machines. **Still open, in whole or in part.**
-- [M5](bugs/M5-nested-cgroup.md): a backlog ignores its node's cgroup. **Still open, in whole or in part.**
+- [M5](bugs/M5-nested-cgroup.md): a backlog ignores its node's cgroup.
 - [M6](bugs/M6-oversized-arguments.md): a task whose arguments do not fit is retried for ever. **Still open, in whole or in part.**
 - [M7](bugs/M7-get-beyond-the-store.md): a `get` of more than the store holds is quadratic. **Still open, in whole or in part.**
 - [M8](bugs/M8-fit-alone.md): tasks that each fit in memory kill one another. **Still open, in whole or in part.**
@@ -277,8 +277,12 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O142](bugs/O142-replay-after-a-savepoint.md): `upwell replay` could not run a call of an actor that had a savepoint.
 - [O144](bugs/O144-shutdown-in-a-job.md): a submitted script's `shutdown()` left its groups and named actors in the way of its next `init()`.
 - [O150](bugs/O150-thread-cannot-close.md): a script's thread could not close what it had opened during an attempt at a snapshot.
-- [O290](bugs/O290-preemption-and-ended-children.md): Slurm's warning killed a worker whose only child had long ended. **Still open, in whole or in part.**
+- [O290](bugs/O290-preemption-and-ended-children.md): Slurm's warning killed a worker whose only child had long ended.
 - [O420](bugs/O420-children-outlive-their-worker.md): a crashed worker's simulator lived on, and was stepped twice.
+- [O421](bugs/O421-output-is-dropped.md): output was dropped while its reader paused.
+- [O422](bugs/O422-stop-misses-a-chain.md): `upwell stop` never caught a chain of brief tasks.
+- [O423](bugs/O423-private-node-skips-hooks.md): a private node did not wait for `__ray_shutdown__` and `__del__`.
+- [O424](bugs/O424-misread-surroundings.md): a node or a script misread what it had been given.
 - [O295](bugs/O295-slurm-node-killed-as-it-starts.md): under Slurm, a node that was killed as it started was not started again.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
@@ -372,7 +376,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S70](bugs/S70-large-input-left-out.md): on a short disk a command's output was not recorded, and one death then killed the actor.
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to. **Still open, in whole or in part.**
-- [U3](bugs/U3-monotonic-clocks-disagree.md): after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs. **Still open, in whole or in part.**
+- [U3](bugs/U3-monotonic-clocks-disagree.md): after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs.
 - [U4](bugs/U4-read-reply-lost.md): a reply that had been read became `ObjectLostError`.
 - [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead.
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
