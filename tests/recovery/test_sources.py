@@ -148,6 +148,24 @@ def test_a_large_project_is_kept_too(shared_cluster, tmp_path, size_bytes):
     assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == f"{size_bytes}\n"
 
 
+def test_a_librarys_own_loader_is_still_used(shared_cluster, tmp_path):
+    job = """
+        import importlib.machinery as machinery, ray, sys
+
+        class Checking(machinery.SourceFileLoader):
+            pass
+
+        loaders = (Checking, [".py"]), (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES)
+        sys.path_hooks.insert(0, machinery.FileFinder.path_hook(*loaders))
+        sys.path_importer_cache.clear()
+        ray.get(ray.remote(lambda: __import__("reward").BONUS).remote())
+        import reward
+        print(type(reward.__loader__).__name__)
+    """
+    write(tmp_path, {"job.py": job, "reward.py": "BONUS = 1"})
+    assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "Checking\n"
+
+
 def test_so_do_a_tasks_children_however_they_are_started(shared_cluster, tmp_path):
     job = """
         import multiprocessing, pathlib, joblib, ray, reward

@@ -181,7 +181,13 @@ def folders_of(path: Iterable[object]) -> list[str]:
 def _finder_for(entry: str) -> FileFinder:
     if absolute(entry) not in _folders:
         raise ImportError("no kept source is there", path=entry)
-    return _Finder(entry, *_get_supported_file_loaders())
+    finder = _Finder(entry, *_get_supported_file_loaders())
+    for hook in sys.path_hooks:
+        with contextlib.suppress(ImportError):
+            if hook is not _finder_for:  # A library may have loaders of its own, as a checker of types does.
+                vars(finder)["_loaders"] = getattr(hook(entry), "_loaders", vars(finder)["_loaders"])
+                break
+    return finder
 
 
 class _Finder(FileFinder):
