@@ -144,6 +144,17 @@ def test_its_backup_opens_and_a_node_without_that_release_says_what_to_do_and_lo
     installed.check_imaged()
 
 
+def test_its_tapes_turns_and_savepoints_are_replayed_as_they_were_recorded(installed):
+    installed.install_first_release(installed.site)
+    installed.up(3, 2)
+    installed.run(PROGRAMS / "inputs.py", "begin", installed.address, installed.folder)
+    installed.down()
+    installed.install_this_release()
+    installed.install_first_release(installed.prefix / "upwell-35")
+    installed.start_upgraded()
+    installed.run(PROGRAMS / "inputs.py", "check", installed.address, installed.folder)
+
+
 def test_the_first_release_refuses_an_upgraded_folder_by_name_and_leaves_it_as_it_is(installed):
     installed.install_first_release(installed.site)
     for _ in range(4):  # Each start begins a segment, and it looks at whichever is listed first.
