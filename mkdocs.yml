@@ -39,6 +39,7 @@ nav:
       - docs/checkpoints.md
       - docs/snapshots.md
       - Inputs in a replay: docs/inputs.md
+      - Files and recovery: docs/files.md
       - What native code does: docs/the-net.md
       - Threads and coroutines: docs/threads.md
       - docs/divergence.md

@@ -26,7 +26,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Membership.** [Councils of voters](councils.md) · [old disks](old-disks.md) · [failure detection](failure-detection.md) · [where copies go](copysets.md) ·
 [broken links](broken-links.md) · [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
 
-**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [What a checkpoint holds](actor-checkpoints.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
+**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [deltas of one](cuts.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
@@ -129,13 +129,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F86](bugs/F86-streamed-file-filled-the-disk.md): a task that streamed a file filled the disk, with no failure at all.
 - [F95](bugs/F95-savepoint-loses-scratch-files.md): a savepoint for noise cut a step off from its scratch files. **Still open, in whole or in part.**
 - [F98](bugs/F98-temporary-folder-on-debian.md): on Debian's Python a replay raised as it left a `TemporaryDirectory`.
-- [F100](bugs/F100-half-written-data-set.md): a worker that died while it wrote a partitioned data set left that unreadable. **Still open, in whole or in part.**
+- [F100](bugs/F100-half-written-data-set.md): a worker that died while it wrote a partitioned data set left that unreadable.
 - [F120](bugs/F120-unbuffered-file-crashed-the-worker.md): on Python 3.12 and later, an unbuffered file crashed its worker.
 - [F121](bugs/F121-thawed-append-after-its-save.md): a thawed machine made the append that it had been waiting to make. **Still open, in whole or in part.**
 - [F122](bugs/F122-native-reads-unnoticed.md): a native read went unnoticed beside an import, by a map or in a library's thread.
 - [F123](bugs/F123-thread-of-a-library-wrote-again.md): what a library's thread had written for an actor's calls was written again. **Still open, in whole or in part.**
-- [F124](bugs/F124-map-on-a-lost-disk.md): an actor died for good if its memory map was on its machine's own disk. **Still open, in whole or in part.**
-- [F125](bugs/F125-reboot-empties-temporary-folder.md): a replay did not make its files again in a temporary folder that a reboot had emptied. **Still open, in whole or in part.**
+- [F124](bugs/F124-map-on-a-lost-disk.md): an actor died for good if its memory map was on its machine's own disk.
+- [F125](bugs/F125-reboot-empties-temporary-folder.md): a replay did not make its files again in a temporary folder that a reboot had emptied.
 - [F174](bugs/F174-replay-copied-through-a-link.md): a replay copied a newer folder over an archived one.
 - [F250](bugs/F250-staging-folder-is-renamed.md): a restored task missed the staging folder that it had renamed.
 - [F251](bugs/F251-replay-wrote-back-a-stale-table.md): a replay wrote back a stale table by Polars.
@@ -145,11 +145,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened.
 - [F330](bugs/F330-streamed-command.md): an async actor that had streamed a command's output died in its replay.
 - [F350](bugs/F350-restore-overwrote-a-maps-file.md): a restore wrote over the file at the path of an actor's memory map.
-- [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it. **Still open, in whole or in part.**
+- [F351](bugs/F351-replay-moved-a-newer-file.md): a replay made a logged move again with a newer file, and then removed it.
 - [F353](bugs/F353-bound-path-ends-in-nul.md): `bind` refused a Unix path that ended in NUL.
-- [F355](bugs/F355-actor-gives-up-root.md): an actor that had opened its log and given up root could not write to it after a recovery. **Still open, in whole or in part.**
+- [F355](bugs/F355-actor-gives-up-root.md): an actor that had opened its log and given up root could not write to it after a recovery.
 - [F356](bugs/F356-socket-lost-its-mode.md) · [F510](bugs/F510-wandb-run-is-left-empty.md): a Unix socket that a replay bound again lost its mode. **Still open, in whole or in part.**
 - [F358](bugs/F358-many-files-made-children-repeat.md): the children of a task with many open files appended twice.
+- [F570](bugs/F570-replay-wrote-to-anothers-file.md): a replay wrote to another machine's own file. **Still open, in whole or in part.**
+- [F571](bugs/F571-images-copied-a-shared-log.md): each image had a copy of a log that others shared.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -214,7 +216,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K132](bugs/K132-pickled-handle-forgot-its-calls.md): a pickled handle forgot its unfinished calls.
 - [K140](bugs/K140-own-shared-memory.md): an actor that had made a segment of shared memory died in its recovery. **Still open, in whole or in part.**
 - [K141](bugs/K141-drain-left-calls-to-replay.md): a drain left an idle actor's calls to be replayed, so a rolling update killed it.
-- [K149](bugs/K149-pickle-forgets-local-files.md): an actor whose snapshots were refused for its local files turned to pickles, which lack them too. **Still open, in whole or in part.**
+- [K149](bugs/K149-pickle-forgets-local-files.md): an actor whose snapshots were refused for its local files turned to pickles, which lack them too.
 - [K253](bugs/K253-undo-erased-rows.md): an undo erased rows whose source had gone.
 - [K254](bugs/K254-undo-took-back-what-was-told.md): an undo took back rows that others had been told of, and a file's mode.
 - [K255](bugs/K255-restore-overwrote-shared-memory.md): a restore overwrote a segment of shared memory that was still there.
@@ -225,9 +227,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K310](bugs/K310-second-death-removed-a-segment.md): an actor's second death removed its segment of shared memory.
 - [K311](bugs/K311-librarys-descriptor-stopped-pickles.md): a library's descriptor and a small number in a cleanup stopped an actor's pickles.
 - [K357](bugs/K357-pickle-of-a-thread-crashes-python.md): on Python 3.10, saving a thread's frame can crash the interpreter. **Still open, in whole or in part.**
-- [K370](bugs/K370-restore-overwrote-anothers-segment.md): a restore overwrote somebody else's segment of shared memory. **Still open, in whole or in part.**
-- [K371](bugs/K371-segment-outlives-its-actor.md): a segment of shared memory outlives the actor that made it. **Still open, in whole or in part.**
-- [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor. **Still open, in whole or in part.**
+- [K370](bugs/K370-restore-overwrote-anothers-segment.md): a restore overwrote somebody else's segment of shared memory.
+- [K371](bugs/K371-segment-outlives-its-actor.md): a segment of shared memory outlives the actor that made it.
+- [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
@@ -375,7 +377,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S420](bugs/S420-backup-and-empty-disk.md): an old backup and an empty disk outvoted the good machine.
 - [S70](bugs/S70-large-input-left-out.md): on a short disk a command's output was not recorded, and one death then killed the actor.
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
-- [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to. **Still open, in whole or in part.**
+- [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.
 - [U3](bugs/U3-monotonic-clocks-disagree.md): after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs.
 - [U4](bugs/U4-read-reply-lost.md): a reply that had been read became `ObjectLostError`.
 - [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead.

@@ -15,4 +15,6 @@ A writer that is given a stream, a `file_visitor` or a `metadata_collector` is s
 
 **Cost.** Some forty more bytes in the log for each such write, and one listing of a folder. Not measured.
 
-**Still open.** `write_dataset` to a URI or another `filesystem` still raises after such a death, since nothing looks at its folder (`data_set_by_a_uri_is_half_written.py`). Nothing has been tried for that.
+**What was left open.** `write_dataset` to a URI or another `filesystem` still raises after such a death, since nothing looks at its folder (`data_set_by_a_uri_is_half_written.py`). Nothing has been tried for that.
+
+**The later fix.** PyArrow itself is asked whether the folder is empty, on whatever file system that is. Only a `file:` URI was tried.

@@ -14,3 +14,5 @@
 
 **Still open.** A machine may freeze in the microseconds between that look and the system call (`thawed_task_appends_in_the_act.py`), or its clock may stand still with it, as a paused virtual machine's can.
 No look can close that gap, since the call comes after it. Only the file system could refuse the write. Nothing has been tried for that.
+
+**Weighed.** A write at the logged offset would make a repeat harmless, but only where there is one writer. Nothing shows that no second will come, and its line would then be overwritten. A repeated line is the lesser harm.

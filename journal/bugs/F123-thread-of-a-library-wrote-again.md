@@ -15,3 +15,5 @@ A thread that waited in `os.read` seemed to be in the engine's code. And Zarr's 
 
 **Still open.** What the thread wrote since the last reply is written again. So is all since the last checkpoint if the actor's calls overlap (`thread_of_a_library_appends_twice_for_an_async_actor.py`), or if the thread keeps open a file that it
 opened after its step had ended. Nothing has been tried for those.
+
+**The later fix.** [The file counts what the thread has appended](../native-files.md#a-librarys-thread) (`tensorboard_points_written_twice.py`). A thread that adds the time itself, or rotates its file, still repeats lines (`thread_of_a_library_stamps_its_lines.py`).

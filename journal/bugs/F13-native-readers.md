@@ -28,3 +28,6 @@ and a death while one was being written still repeated a row: 4 runs of 10, agai
 **Still open.** What was written since the last savepoint is written again (`native_code_appends_twice_without_a_call.py`), and so is all of it if the task has threads, or keeps the file open.
 So it is while the task has [a scratch file](F95-savepoint-loses-scratch-files.md).
 No savepoint can close that gap. The file would have to be put back as it was, as an actor's locked one is. [That was tried](K12-library-keeps-a-locked-file.md#an-undo-log-was-tried-and-taken-out), and lost rows. And other native readers see the present file.
+
+**The later fix.** What a step's own thread does natively is [on the tape](../native-files.md) (`h5py_appends_through_kills.py`). That also ends a race in `native_code_appends_between_pauses.py`: a savepoint that took longer than the pause between two appends put off the next.
+DuckDB and LMDB in a task are still open (`task_adds_to_databases_twice.py`).

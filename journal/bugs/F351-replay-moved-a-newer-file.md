@@ -15,6 +15,8 @@ since native code may have made it again and may read it next.
 
 **Cost.** That copy, in a replay only. It was not measured. Onto an empty temporary folder the copy at first failed (`folder_is_renamed_onto_scratch.py`).
 
-**Still open.** This fix brought a lesser bug. A source that native code has made again is left in place, so a loop that fills and moves one folder finds its earlier files there, and can give a wrong answer
+**What was left open.** This fix brought a lesser bug. A source that native code has made again is left in place, so a loop that fills and moves one folder finds its earlier files there, and can give a wrong answer
 (`native_folder_is_left_behind.py`). To move it, as before, is what destroyed newer files. To tell what the replay's own native code has made has not been tried.
 And native code reads such a source as it is now, which it also did before.
+
+**The later fix.** What the replay's own native code has made is in the ledger of [its own files](../own-files.md), and so is moved.

@@ -27,3 +27,5 @@ A bound of 2 GB was tried, and made that program right. But three tasks that eac
 A file that the disks have no room for is read again too (`file_that_fits_no_disk_changes.py`), with a warning. We tried having the step wait ten seconds and raise, [as for other inputs](S70-large-input-left-out.md), and undid it.
 That failed programs which meet no fault and run well without it. On three nodes that shared 400 MB, two of six actors that each read 50 MB raised. One that read 3 MB in each call raised from about its fortieth on, and
 from its thirtieth if room was kept for checkpoints.
+
+**Native reads** by a step's own thread are now [on the tape](../native-files.md), MuJoCo's includes among them (`native_reads_are_replayed.py`). A `pyarrow.dataset` reads in threads of its own, and is not.

@@ -29,3 +29,5 @@ An earlier fix passed over every such savepoint. That takes the history behind i
 In a task, that takes a death before the savepoint that follows the removal (`scratch_file_is_removed_as_its_task_dies.py`), or that it can have none just then.
 To put back whatever has gone at any age is no cure: a file that another task had taken away would come back, and be added to. In the first ten seconds that does happen to one that native code wrote, as it does with no savepoint ([F13](F13-native-readers.md)).
 That savepoint has not been tried in an actor's call. A `TemporaryDirectory` avoids all this.
+
+**The later fix.** What native code found is [on the tape](../native-files.md), so a replay does not miss the file. The copies in savepoints stay, for a step that is unlogged and a node with no net.

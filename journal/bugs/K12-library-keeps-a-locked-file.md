@@ -61,3 +61,5 @@ An actor with threads now has [cuts](../state-with-outputs.md). If [no cut can b
 To put a shared file back would undo answered calls for as long as the replay took, while others can read and write it. With the undo log that program still had seven rows for four.
 
 A frozen process keeps its lock, so its successor waits, with a warning, until it wakes or ends.
+
+**The later fix.** In a constructor and a first call, such writes are [on the tape](../native-files.md).

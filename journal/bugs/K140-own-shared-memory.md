@@ -14,3 +14,6 @@
 
 **Still open.** Segments of over 32 MB in all, or over 64 of them, are still saved by their names (`commands/large_shared_memory_is_gone.py`). The same code would save them, but by a copy of all for each reply, which could fill the disks of a program that
 has no failure. So is one that another process has made: a private copy would part the two in silence. To save only the pages that have changed was not tried.
+
+**The later fix.** A segment is among [its own files](../own-files.md), at any size. Only its maker gives it to the tracker, so it outlasts an attacher's death (`commands/attacher_dies_and_removes_shared_memory.py`).
+If the maker dies, it comes back with a new segment, and an attacher that lives goes on with the old (`commands/attached_shared_memory_parts.py`). To keep the tracker waiting for a successor was not tried.

@@ -12,4 +12,6 @@
 
 **Cost.** That wait, which is taken in full beside a frozen worker on the same machine. Not measured otherwise.
 
-**Still open.** A tracker may be later still, as when a child of the dead worker keeps it alive: `commands/late_tracker_removes_shared_memory.py`. To wait without limit would hang the actor. A segment that the code has taken from the tracker is safe, until a restore has had to make it again.
+**What was left open.** A tracker may be later still, as when a child of the dead worker keeps it alive: `commands/late_tracker_removes_shared_memory.py`. To wait without limit would hang the actor. A segment that the code has taken from the tracker is safe, until a restore has had to make it again.
+
+**The later fix.** A restore waits a second for the tracker, and then kills it.

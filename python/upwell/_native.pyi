@@ -464,6 +464,22 @@ class OwnFiles:
     @staticmethod
     def end_task() -> None: ...
     @staticmethod
+    def set_displaced(displaced: dict[str, str]) -> None:
+        """Has native code's uses of these paths lead to the others, while those exist, if the net is up."""
+
+    @staticmethod
+    def take_displaced() -> list[tuple[str, str]]:
+        """Those that native code has displaced since last time, each with its hidden name."""
+
+    @staticmethod
+    def is_logging() -> bool:
+        """Whether native code's uses of files are on the tape of the calling thread's step."""
+
+    @staticmethod
+    def suspend_logging() -> None:
+        """For this job, native code's changes are made for real again, since files have been put back under it."""
+
+    @staticmethod
     def take_written() -> list[str]:
         """What native code has opened for writing since last time, whoever made it."""
 
@@ -484,6 +500,10 @@ class OwnFiles:
     @staticmethod
     def whole_bytes() -> int:
         """About what a new chain would take."""
+
+    @staticmethod
+    def listed_bytes() -> int:
+        """The sizes of the files that the last look found."""
 
     @staticmethod
     def carried() -> list[str]:

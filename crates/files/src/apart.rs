@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 
 /// `work` can use no descriptor that was open before, but for the standard streams. `claim_thread` is called first.
-pub(crate) fn apart<T: Send>(claim_thread: fn(), work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+pub fn apart<T: Send>(claim_thread: fn(), work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     let run = || {
         claim_thread();
         // SAFETY: either call gives this new thread a table of its own, so nothing that another owns is closed.

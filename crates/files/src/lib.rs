@@ -6,9 +6,10 @@
 
 mod apart;
 pub mod changes;
+pub mod entries;
 mod ledger;
 mod tracker;
 
-pub use self::apart::sync;
+pub use self::apart::{apart, sync};
 pub use self::ledger::{Disks, Ledger};
 pub use self::tracker::Tracker;

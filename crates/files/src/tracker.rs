@@ -96,6 +96,11 @@ impl Tracker {
         self.known.keys().map(PathBuf::as_path)
     }
 
+    /// The sizes of the files that the last look found, holes and all.
+    pub fn listed_bytes(&self) -> u64 {
+        self.known.values().map(|known| known.entry.size_bytes).sum()
+    }
+
     /// About what a new chain would take.
     pub fn whole_bytes(&self) -> usize {
         let blocks = |known: &Known| known.digests.iter().filter(|digest| **digest != ZEROS).count();

@@ -20,6 +20,10 @@ pub fn prepare(_interpreter: usize, _installed: &[&[u8]]) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::Unsupported, OBSTACLE))
 }
 
+pub fn is_installed(_path: &std::ffi::CStr) -> bool {
+    false
+}
+
 pub fn is_up() -> bool {
     false
 }

@@ -131,7 +131,7 @@ fn is_in_this_namespace(pid: Pid) -> bool {
     theirs.is_ok_and(|theirs| fs::read_link("/proc/self/ns/pid").is_ok_and(|ours| ours == theirs))
 }
 
-fn is_janitor(pid: Pid) -> bool {
+pub fn is_janitor(pid: Pid) -> bool {
     let command = fs::read(format!("/proc/{}/cmdline", pid.as_raw_pid())).unwrap_or_default();
     JANITORS.iter().any(|name| String::from_utf8_lossy(&command).contains(name))
 }

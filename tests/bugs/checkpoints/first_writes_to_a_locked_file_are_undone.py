@@ -1,5 +1,4 @@
-# Bug K12: open.
-# Symptom: "'noted': 'yx', 'hidden': 'yx'}, expected"
+# Bug K12: fixed.
 """A library locks a file, adds a row and closes it. It is killed just then, in a constructor, in an actor's first call
 and in a task. No image holds the file, so each row is written twice. Each should be there once.
 

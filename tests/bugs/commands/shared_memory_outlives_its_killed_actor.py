@@ -1,5 +1,4 @@
-# Bug K371: open.
-# Symptom: "got False, expected"
+# Bug K371: fixed.
 """An actor makes a segment of shared memory under a name of its choice, and `ray.kill` ends it. The segment stays, so
 the next actor cannot take the name. It should go, as it does when a plain process is killed."""
 

@@ -1,5 +1,4 @@
-# Bug F100: open.
-# Symptom: "as the directory is not empty"
+# Bug F100: fixed.
 """A worker dies while `write_dataset` writes to a URI. The next attempt raises, since the folder is not empty."""
 
 from harness import *

@@ -1,5 +1,4 @@
-# Bug F13: open.
-# Symptom: "episodes: got '0123401234', expected"
+# Bug F13: fixed.
 """A task adds five episodes to a file by way of C, makes no call, and loses its node. Its replay adds them
 again. Right: the file has each once."""
 

@@ -1,5 +1,4 @@
-# Bug F351: open.
-# Symptom: "what C found: got [[0], [0, 1], [0, 1, 2]], expected"
+# Bug F351: fixed.
 """In each round C fills a folder, which the task moves to a temporary one. A replay copies it, so each round also has
 the files of those before. Right: each has its own."""
 

@@ -1,5 +1,4 @@
-# Bug F95: open.
-# Symptom: "file is there: got False, expected"
+# Bug F95: fixed.
 """A task sends a large array, makes a large scratch file by way of C as if to add to it, and makes a call. Then C
 looks for the file, and the worker dies as that is removed. It then misses the file. Right: it has it."""
 

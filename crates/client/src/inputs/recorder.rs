@@ -179,6 +179,11 @@ impl<'a> Recorder<'a> {
         inputs.map_or(step.finished, |inputs| inputs.is_behind() || (step.finished && !inputs.has_diverged))
     }
 
+    /// Whether requests are held back until a cut has been taken.
+    pub fn awaits_cut(self) -> bool {
+        self.state().is_some_and(|state| !state.session.is_met(upwell_session::Want::Release))
+    }
+
     /// Whether an earlier attempt may have gone on from here to change the outside world.
     pub fn has_changes_ahead(self) -> bool {
         self.with_inputs(|inputs, _| inputs.tape.has_save_ahead() && inputs.tape.has_unread()).unwrap_or(false)

@@ -20,6 +20,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 pub use self::descriptors::{mark_as_output, mark_as_recorded};
+pub use self::paths::is_installed;
 pub use self::sys::read_memory;
 pub use self::table::name_of;
 use self::thread::Thread;

@@ -50,6 +50,10 @@ pub fn set_folders(folders: &[&[u8]]) {
     FOLDERS.get_or_init(|| folders.iter().map(|folder| [folder, &b"/"[..]].concat()).collect());
 }
 
+pub fn is_installed(path: &std::ffi::CStr) -> bool {
+    place_of(path.as_ptr().expose_provenance()) == Place::Installed
+}
+
 /// `path` is an address that a program has given.
 pub fn place_of(path: usize) -> Place {
     const FIRST_BYTES: usize = 256;

@@ -1,6 +1,27 @@
 //! The files that this worker's job has made, by Python or by native code: see the `files` crate.
 
+#[cfg(target_arch = "x86_64")]
+mod calls;
+mod displaced;
+#[cfg(target_arch = "x86_64")]
+mod native;
 pub mod notes;
+#[cfg(target_arch = "x86_64")]
+mod observer;
+#[cfg(target_arch = "x86_64")]
+mod sessions;
+#[cfg(target_arch = "x86_64")]
+mod tape;
+
+/// No other processor has the net.
+#[cfg(not(target_arch = "x86_64"))]
+mod native {
+    pub fn end_task() {}
+    pub fn suspend() {}
+    pub fn is_logging() -> bool {
+        false
+    }
+}
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -14,6 +35,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_files::{Disks, Ledger, Tracker, changes};
 
+pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
 
 /// What is there can be made again, or is no file.
@@ -63,9 +85,27 @@ fn job() -> MutexGuard<'static, Job> {
 fn place_of(path: &Path) -> Option<PathBuf> {
     let mut folders = path.ancestors().skip(1);
     let place = folders.find_map(|folder| Some(folder.canonicalize().ok()?.join(path.strip_prefix(folder).ok()?)))?;
-    let is_kernels = KERNELS_FOLDERS.iter().any(|it| place.starts_with(it)) && !place.starts_with("/dev/shm");
-    let is_cache = PASSED_OVER.iter().any(|part| memchr::memmem::find(place.as_os_str().as_bytes(), part).is_some());
-    (!is_kernels && !is_cache).then_some(place)
+    is_users(&place).then_some(place)
+}
+
+fn is_users(path: &Path) -> bool {
+    let is_kernels = KERNELS_FOLDERS.iter().any(|it| path.starts_with(it)) && !path.starts_with("/dev/shm");
+    !is_kernels && !PASSED_OVER.iter().any(|part| memchr::memmem::find(path.as_os_str().as_bytes(), part).is_some())
+}
+
+fn is_own(path: &Path) -> bool {
+    place_of(path).is_some_and(|place| job().ledger.has(&place))
+}
+
+#[cfg(target_arch = "x86_64")]
+fn note_own(path: &Path) {
+    OwnFiles::add(path.into(), false);
+}
+
+/// For the template.
+pub fn observe() {
+    #[cfg(target_arch = "x86_64")]
+    upwell_interpose::set_observer(&observer::Files);
 }
 
 fn claim_thread() {
@@ -110,7 +150,7 @@ impl OwnFiles {
 
     #[staticmethod]
     fn has(path: PathBuf) -> bool {
-        place_of(&path).is_some_and(|place| job().ledger.has(&place))
+        is_own(&path)
     }
 
     #[staticmethod]
@@ -131,10 +171,34 @@ impl OwnFiles {
     #[staticmethod]
     fn end_task() {
         notes::take();
+        native::end_task();
+        if displaced::has_any() {
+            displaced::set(BTreeMap::new());
+        }
         if IS_IN_USE.load(Relaxed) {
             IS_IN_USE.store(false, Relaxed);
             *JOB.lock() = NO_JOB;
         }
+    }
+
+    #[staticmethod]
+    fn set_displaced(paths: BTreeMap<PathBuf, PathBuf>) {
+        displaced::set(paths);
+    }
+
+    #[staticmethod]
+    fn take_displaced() -> Vec<(OsString, OsString)> {
+        displaced::take_new().into_iter().map(|(path, hidden)| (path.into(), hidden.into())).collect()
+    }
+
+    #[staticmethod]
+    fn is_logging() -> bool {
+        native::is_logging()
+    }
+
+    #[staticmethod]
+    fn suspend_logging() {
+        suspend_logging();
     }
 
     #[staticmethod]
@@ -167,6 +231,11 @@ impl OwnFiles {
     #[staticmethod]
     fn whole_bytes() -> usize {
         job().tracker.as_ref().map_or(0, Tracker::whole_bytes)
+    }
+
+    #[staticmethod]
+    fn listed_bytes() -> u64 {
+        job().tracker.as_ref().map_or(0, Tracker::listed_bytes)
     }
 
     #[staticmethod]

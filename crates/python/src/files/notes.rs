@@ -73,15 +73,14 @@ impl Notes {
 }
 
 /// For a call that opens a file.
-pub fn note_open(name: Name, flags: c_int) {
+pub fn note_open(name: Name, flags: c_int) -> Option<()> {
     let is_nameless = flags & libc::O_TMPFILE == libc::O_TMPFILE;
-    if flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != 0 && !is_nameless {
-        let is_afresh = flags & libc::O_TRUNC != 0 || (flags & libc::O_CREAT != 0 && !exists(name));
-        note(&[(if is_afresh { Act::Make } else { Act::Write }, name)]);
-    }
+    (flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != 0 && !is_nameless).then_some(())?;
+    let is_afresh = flags & libc::O_TRUNC != 0 || (flags & libc::O_CREAT != 0 && !exists(name));
+    note(&[(if is_afresh { Act::Make } else { Act::Write }, name)])
 }
 
-fn exists((folder, path): Name) -> bool {
+pub fn exists((folder, path): Name) -> bool {
     // SAFETY: it is only asked about, during a call that was given it.
     let folder = if folder < 0 { CWD } else { unsafe { BorrowedFd::borrow_raw(folder) } };
     statat(folder, path, AtFlags::SYMLINK_NOFOLLOW).is_ok()

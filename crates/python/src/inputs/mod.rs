@@ -41,7 +41,7 @@ pub fn await_saved_order() {
 }
 
 /// None in a driver.
-fn recorder() -> Option<client::Recorder<'static>> {
+pub fn recorder() -> Option<client::Recorder<'static>> {
     let session = WORKER.get().map(Arc::as_ref);
     (session.is_some() || OwnTape::is_mounted()).then_some(client::Recorder(session))
 }

@@ -112,7 +112,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
     };
     if let Some((path, flags)) = opened.filter(|_| !is_ignored()) {
         let folder = if matches!(function, Function::OpenAt) { arguments[0] as c_int } else { libc::AT_FDCWD };
-        text_at(path).inspect(|path| reads::note(path, flags)).inspect(|path| notes::note_open((folder, path), flags));
+        text_at(path).inspect(|path| reads::note(path, flags)).and_then(|path| notes::note_open((folder, path), flags));
     }
     // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
     let counts = || !is_ignored() && is_pythons_thread();

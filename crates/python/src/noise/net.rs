@@ -21,6 +21,7 @@ pub fn prepare(installed: &[OsString]) -> io::Result<()> {
     upwell_snapshot::ON_RESTORED_THREAD.get_or_init(|| upwell_interpose::arm);
     upwell_interpose::set_rewriter(super::draws::rewrite);
     upwell_interpose::set_clock_recorder(crate::inputs::read_native_clock);
+    crate::files::observe();
     upwell_interpose::prepare((ffi::Py_IsInitialized as *const ()).addr(), &installed)
 }
 

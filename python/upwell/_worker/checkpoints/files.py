@@ -258,7 +258,8 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
         with io.FileIO(mapping.path) as file:
             return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))
     memory.flush()
-    owned.note_map(mapping.path)
+    if not segments.is_segment(mapping.path):  # A copy of another's would part the two in silence.
+        owned.note_map(mapping.path)
     return _map, (mapping, len(memory), memory.tell(), _fingerprint(memory))
 
 

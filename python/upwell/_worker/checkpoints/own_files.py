@@ -28,6 +28,7 @@ _MAX_SHORT_LINKS = 16
 _WASTE_RATIO = 3
 """A new chain is begun once the old is this many times as large as that would be."""
 _MEMBERS_TRUSTED_S = 10.0
+_NO_ROOM_REST_S = 600.0
 _MAX_FORMER_FILES = 4096
 
 _Stamp = tuple[int, int, int, int]
@@ -67,6 +68,10 @@ class Outcome(NamedTuple):
         return [(path, self.displaced[path]) for path in self.newly_displaced]
 
 
+class _NoRoomError(OSError):
+    pass
+
+
 class _Link(NamedTuple):
     ref: ObjectRef[bytes]
     size_bytes: int
@@ -95,7 +100,7 @@ class _Chain:
             self.tail = b"".join([*(contents.fetch(link.ref) for link in last), self.tail])
             del self.links[-_MAX_SHORT_LINKS:]
         if (ref := contents.store(self.tail)) is None:
-            raise OSError("the disks have no room for its files")
+            raise _NoRoomError
         self.links.append(_Link(ref, len(self.tail)))
         self.tail = b""
 
@@ -105,12 +110,14 @@ _former: list[_Stamp] = []
 """What the job has left on other disks. It may come back to one."""
 _mounts: dict[str, disks.Disk] = {}
 """As of the last checkpoint."""
+_refused: tuple[int, float] | None = None
+"""The size of the last files that found no room, and until when that is taken to hold."""
 _is_alone: tuple[bool, float] | None = None
 
 
 def end_task() -> None:
-    global _chain
-    _chain = None
+    global _chain, _refused
+    _chain = _refused = None
     _former.clear()
 
 
@@ -132,7 +139,7 @@ def save() -> Saved | None:
         if chain is None or chain.job != owned.job_name() or chain.is_wasteful():
             chain = _Chain()
         OwnFiles.look({point: _is_private(point, disk) for point, disk in _mounts.items()}, temporary)
-        chain.extend()
+        _extend(chain)
         if not (carried := set(OwnFiles.carried())):
             return None
         _chain, links = chain, [link.ref._id for link in chain.links]
@@ -145,11 +152,26 @@ def save() -> Saved | None:
             unique=owned.unique & carried,
             mounts=_mounts,
             temporary=temporary,
-            displaced=dict(owned.displaced),
+            displaced=dict(owned.displaced) if owned.has_displaced() else {},
             appended=appended,
             former=list(_former),
             tracker=segments.tracker(),
         )
+
+
+def _extend(chain: _Chain) -> None:
+    """What did not fit is not soon tried again, since it would fill the disks each time."""
+    global _refused
+    size_bytes = OwnFiles.listed_bytes()
+    try:
+        if _refused and size_bytes > _refused[0] // 2 and time.monotonic() < _refused[1]:
+            raise _NoRoomError
+        chain.extend()
+    except _NoRoomError:
+        if not _refused or time.monotonic() >= _refused[1] or size_bytes <= _refused[0] // 2:
+            _refused = size_bytes, time.monotonic() + _NO_ROOM_REST_S
+        chain.links.clear()
+        raise _NoRoomError(f"the disks have no room for the {size_bytes >> 20} MB of files that it has made") from None
 
 
 def not_carried(saved: Saved | None, paths: list[str]) -> list[str]:
@@ -318,6 +340,9 @@ def go_on(outcome: Outcome | None) -> None:
                 OwnFiles.remove(path)
         for noted in owned.rebuilt, owned.displaced, maps.put_back:
             noted.clear()
+        OwnFiles.set_displaced(outcome.displaced if outcome else {})
+        if outcome and outcome.rebuilt:
+            OwnFiles.suspend_logging()
         if outcome is None:
             owned.starts_over = False
             return

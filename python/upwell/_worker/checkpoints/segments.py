@@ -33,6 +33,7 @@ is_trial = False
 
 def install() -> None:
     when_imported("_posixshmem", _note_creations)
+    when_imported("multiprocessing.resource_tracker", _track_only_own)
 
 
 def _note_creations(module: Any) -> None:
@@ -52,6 +53,27 @@ def _note_creations(module: Any) -> None:
         return descriptor
 
     module.shm_open = shm_open
+
+
+def _track_only_own(module: Any) -> None:
+    """Python would remove a segment when any process that has attached it dies, though its maker lives on."""
+    register, unregister, attached = module.register, module.unregister, set[str]()
+
+    @functools.wraps(register)
+    def register_own(name: str, kind: str) -> None:
+        if kind == "shared_memory" and not owned.has(_path_of(name)) and name not in registered:
+            return attached.add(name)
+        attached.discard(name)
+        registered.add(name)
+        register(name, kind)
+
+    @functools.wraps(unregister)
+    def unregister_own(name: str, kind: str) -> None:
+        registered.discard(name)
+        attached.remove(name) if name in attached else unregister(name, kind)
+
+    registered: set[str] = set()
+    module.register, module.unregister = register_own, unregister_own
 
 
 def _path_of(name: str) -> str:

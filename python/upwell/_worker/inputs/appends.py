@@ -13,7 +13,7 @@ import mmap
 import os
 import struct
 from collections.abc import Callable
-from os import lseek, write
+from os import fstat, lseek, write
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import Recorder
@@ -77,7 +77,9 @@ def append(descriptor: int, path: str, data: Any) -> int:
         stream = _streams.get(path) or _streams.setdefault(path, _Stream())
         ahead_bytes = _count_in(descriptor, name) - stream.total_bytes if actor.recovered else 0
         size_bytes = min(ahead_bytes, len(data))
-        if size_bytes > 0 and (start := _find(descriptor, data[:size_bytes], stream.position)) >= 0:
+        start = _find(descriptor, data[:size_bytes], stream.position) if size_bytes > 0 else -1
+        # A buffer may be flushed later than the first time. But the mere beginning of a line may be found anywhere.
+        if start >= 0 and (size_bytes == len(data) or start + size_bytes == fstat(descriptor).st_size):
             stream.position = lseek(descriptor, start + size_bytes, os.SEEK_SET)
         else:
             if len(data) > ahead_bytes:

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import contextvars
 import functools
+import importlib
 import os
 import shutil
 import tempfile
@@ -187,7 +188,7 @@ class _Change:
     def make(self, site: int) -> Any:
         asks = self._is_exclusive or self._name in _REMOVERS  # It fails if it has been made already.
         request = Request(site, None if self._is_move else self._path, asks=asks, changes=True)
-        if owned.displaced:
+        if owned.has_displaced():
             self._follow_displacements(is_logged=request.is_logged)
         done: _Done = request.outcome() if request.is_logged else self._make_now(request)
         if done.token:
@@ -254,7 +255,7 @@ class _Change:
                 is_possible = disks.exists(self._removed) if self._removed else not was_there
                 missing = disks.missing_folders(self._path) if is_folder else ()
                 is_into_folder = self._name == "move" and os.path.isdir(self._path)
-                is_empty = self._needs_empty_folder() and not any(next(os.walk(self._path), ())[1:])
+                is_empty = self._needs_empty_folder() and self._is_folder_empty()
                 stem = entropy.real_urandom(16).hex() if self._name in _SAVERS else ""
                 intent = _Intent(is_possible, is_into_folder, missing, is_empty, stem)
             request.begin(intent)
@@ -275,10 +276,16 @@ class _Change:
         return request.carry_out(change)  # type: ignore[no-any-return]
 
     def _needs_empty_folder(self) -> bool:
-        """On another file system, its path is not the folder that can be looked at here."""
-        keywords, default = self._act.keywords, "error" if self._name == "write_dataset" else None
-        is_local = keywords.get("filesystem") is None or type(keywords["filesystem"]).__name__ == "LocalFileSystem"
-        return is_local and "://" not in self._path and keywords.get("existing_data_behavior", default) == "error"
+        default = "error" if self._name == "write_dataset" else None
+        return bool(self._act.keywords.get("existing_data_behavior", default) == "error")
+
+    def _is_folder_empty(self) -> bool:
+        """As PyArrow sees it, since it may be on any of its file systems."""
+        arrow = importlib.import_module("pyarrow.fs")
+        with contextlib.suppress(OSError, TypeError, ValueError):  # The write itself will say what is wrong.
+            filesystem, path = arrow._resolve_filesystem_and_path(self._subject, self._act.keywords.get("filesystem"))
+            return not filesystem.get_file_info(arrow.FileSelector(path, allow_not_found=True))
+        return False
 
     def _sync(self, value: Any, since_s: float) -> None:
         if self._name in _WRITERS:

@@ -74,8 +74,9 @@ def _file_of(database: Any, *, is_uri: bool) -> str | None:
 def _connect_to_file(real: Any, asker: Any, database: Any, path: str, options: dict[str, Any]) -> Any:
     from upwell._worker.inputs import connections, file_connections, statements
 
-    def connect(database: Any) -> Any:
-        if database != ":memory:" and (place := owned.find(path)) != path:
+    def connect(database: Any, place: str | None = None) -> Any:
+        place = place or owned.find(path)
+        if database != ":memory:" and place != path:
             database = os.fsdecode(database).replace(os.path.basename(path), os.path.basename(place))
         connection = connections.connect(real, database, options, file_connections.Connection)
         connection._session = statements.Session(path, is_gone=database == ":memory:")
@@ -91,7 +92,7 @@ def _connect_to_file(real: Any, asker: Any, database: Any, path: str, options: d
         if not owned.is_lost(path, request.outcome()):
             return connect(database if was_there else ":memory:")
         place = owned.make_room(path, keeps_contents=not is_new)
-        connection = connect(database)
+        connection = connect(database, place)
         _note_journals(place)
         return connection
     connection = request.carry_out(lambda: connect(database), lambda it: it._session.disk)

@@ -49,6 +49,8 @@ _USES = {
     "lseek": Handle.seek,
     "ftruncate": lambda handle, size_bytes: handle.truncate(size_bytes) and None,
 }
+_OF_RIGHTS = "setuid seteuid setreuid setresuid setgid setegid setregid setresgid setgroups initgroups chroot"
+"""After one of these, a file that is open may no longer be opened."""
 _NOT_FOR_CONTENTS = (os.O_TMPFILE & ~os.O_DIRECTORY) | os.O_PATH | os.O_DIRECT
 """A file of the first kind ends with its process, so a replay makes another."""
 _TALLYING = os.O_APPEND | os.O_RDWR
@@ -88,6 +90,8 @@ def install() -> None:
     sites.replace(os, "fstat", _status)
     for name in "flock", "lockf":
         sites.replace(fcntl, name, _locking(getattr(fcntl, name)))
+    for name in _OF_RIGHTS.split():
+        sites.replace(os, name, _with_real_files(getattr(os, name)))
     owned.install()
     questions.install()
     changes.install()
@@ -109,6 +113,14 @@ def _by_handle(real: Any, use: Any) -> Any:
         return real(*args, **keywords)
 
     return pass_or_use
+
+
+def _with_real_files(real: Any) -> Any:
+    def call(*args: Any, **keywords: Any) -> Any:
+        handles.open_real_files()
+        return real(*args, **keywords)
+
+    return call
 
 
 def _status(fd: int) -> os.stat_result:

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 
 from upwell._native import Noise, Recorder, memory_file
 from upwell._process import thread
-from upwell._recording import recall, record, site_of, unrecorded, with_excused_methods
+from upwell._recording import excused, recall, record, site_of, unrecorded, with_excused_methods
 from upwell._worker.inputs import appends, disks, fresh_maps, large_files, maps, markers, outside, owned
 from upwell._worker.inputs.outside import Request, Summary
 
@@ -88,6 +88,15 @@ def placed_writers() -> list[Handle]:
 def appended_bytes(path: str) -> int:
     """By the handles that are still open."""
     return sum(it._total_bytes for it in list(by_descriptor.values()) if it._name == path)
+
+
+@excused
+def open_real_files() -> None:
+    """In the place of their placeholders, unless the log says that they were closed."""
+    for handle in filter(None, map(find, list(by_descriptor))):
+        if not handle._is_copy and not handle._is_over():
+            with contextlib.suppress(OSError):
+                handle._open_real()
 
 
 def placeholder(size_bytes: int = 0) -> int:

@@ -13,7 +13,7 @@ from typing import Any
 from upwell._native import Recorder
 from upwell._recording import locate, told
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import addresses, datagrams, outside, sites, sockets
+from upwell._worker.inputs import addresses, datagrams, outside, owned, sites, sockets
 
 _SOURCES = {"os": ("getpid", "getppid"), "socket": ("gethostname", "getfqdn"), "platform": ("node",)}
 _SCHEDULING = "getaffinity setaffinity getparam setparam getscheduler setscheduler rr_get_interval"
@@ -63,6 +63,7 @@ def present_path(path: str) -> str:
 
 def present_command(command: Any) -> Any:
     """Only where a number can be nothing but a PID. One that is given to `kill` stays, or the replay would die too."""
+    command = owned.follow_in_command(command)
     if not any(kind == "getpid" and pid != _real_pid() for kind, pid in told.copy()):
         return command
     if isinstance(command, str):

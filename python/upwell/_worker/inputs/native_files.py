@@ -10,7 +10,8 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
-from upwell._recording import unrecorded
+from upwell._native import Noise
+from upwell._recording import Excuse, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import disks, files, native_reads, outside, questions, sites
 from upwell._worker.inputs.sites import Author
@@ -26,6 +27,9 @@ _READERS = {
     "pyarrow.feather": "read_table read_feather",
     "mujoco:MjModel": "from_xml_path from_binary_path",
 }
+
+_MIRROR = ".upwell-mirror"
+"""The tape knows a path below this by the rest of it: see `crates/python/src/files/native.rs`."""
 
 _Past = bytes | dict[str, bytes | None]
 """What a file held, or each file within a folder. None stands for what it holds now."""
@@ -52,12 +56,21 @@ def _reading(real: Any, name: str) -> Any:
         if not path or not asker or (past is None and not disks.exists(path)):  # It may be a pattern.
             return real(*args, **keywords)
         if past is None:
-            with native_reads.openings_ignored():
+            with _reading_on(name):
                 return real(*args, **keywords)
-        with _copy_of(path, past) as copy, native_reads.openings_ignored():
+        with _copy_of(path, past) as copy, _reading_on(name):
             return real(*args[:place], copy, *args[place + 1 :], **keywords)
 
     return read
+
+
+@contextlib.contextmanager
+def _reading_on(name: str) -> Iterator[None]:
+    """A model names other files, so what its library reads is left to the net."""
+    with native_reads.openings_ignored():
+        if name == "from_xml_path":
+            Noise.set_excuse(Excuse.NONE)
+        yield
 
 
 def _past_of(frame: FrameType, author: Author, path: str, *, may_be_folder: bool = False) -> _Past | None:
@@ -119,7 +132,7 @@ def _copy_of(path: str, past: _Past) -> Iterator[str]:
     """It lies among links to the file's neighbours, and to those of its folders, since it may name them."""
     with unrecorded():
         root = tempfile.TemporaryDirectory()
-        real, mirror = os.sep, root.name
+        real, mirror = os.sep, os.path.join(root.name, _MIRROR)
         for part in os.path.normpath(path).split(os.sep)[1:]:
             os.makedirs(mirror, exist_ok=True)
             with contextlib.suppress(OSError):

@@ -4,13 +4,14 @@ A file is the job's if the job made it, or began it afresh. If that is lost with
 makes it again, and it is then *rebuilt*: each change that the log has for it is made once more.
 
 A replay changes no other file. If it finds another's at one of its paths, the job's is *displaced*. It lies under a
-hidden name beside that one, and the job's own uses of the path lead there, until it begins the file afresh for real.
+hidden name beside that one, and the job's own uses of the path lead there.
 """
 
 from __future__ import annotations
 
 import contextlib
 import os
+import re
 import shutil
 import time
 from pathlib import PurePath
@@ -209,16 +210,37 @@ def _nearest(path: str, places: Any) -> str | None:
     return next((str(each) for each in (place, *place.parents) if str(each) in places), None)
 
 
+def has_displaced() -> bool:
+    for path, hidden in OwnFiles.take_displaced():  # By native code.
+        displaced[path] = hidden
+        note_rebuilt(hidden)
+        warn_of_displacement(path)
+    return bool(displaced)
+
+
+def follow_in_command(command: Any) -> Any:
+    """Wherever it has the whole path."""
+    if not has_displaced():
+        return command
+    if isinstance(command, list | tuple):
+        return [follow_in_command(word) for word in command]
+    if not isinstance(command, str | os.PathLike) or not isinstance(text := os.fspath(command), str):
+        return command
+    for path in displaced.copy():
+        text = find(path).join(re.split(rf"(?<![\w./-]){re.escape(path)}(?![\w.-])", text))
+    return text
+
+
 def find(path: str) -> str:
     """Where the job's file of this name is."""
-    if not displaced or not (top := _nearest(path, displaced)) or not disks.exists(displaced[top]):
+    if not has_displaced() or not (top := _nearest(path, displaced)) or not disks.exists(displaced[top]):
         return path
     return displaced[top] + disks.place_of(path)[len(top) :]
 
 
 def follow(argument: Any, path: str | None) -> Any:
     """For a function's argument that stands for this path."""
-    if not displaced or not path or (place := find(path)) == path:
+    if not path or (place := find(path)) == path:
         return argument
     return as_kind_of(argument, place)
 
@@ -230,8 +252,10 @@ def as_kind_of(argument: Any, path: str) -> Any:
 
 
 def release(path: str) -> None:
-    """The job is about to replace what is at this path, and not in a replay."""
-    if displaced and (hidden := displaced.pop(disks.place_of(path), None)):
+    """A task is about to replace what is at this path, as it would have had it begun here. An actor never does, since
+    it may have come to lie beside another that keeps a file of the same name."""
+    if not process.actor and has_displaced() and (hidden := displaced.pop(disks.place_of(path), None)):
+        OwnFiles.set_displaced(displaced)
         rebuilt.discard(hidden)
         _discard(hidden)
 
@@ -282,7 +306,9 @@ def hidden_name(path: str, job: str) -> str:
 
 def displace(path: str, job: str) -> str:
     """Returns the hidden name, which is free. What an earlier recovery left there is made again by this one."""
+    has_displaced()
     hidden = displaced[disks.place_of(path)] = hidden_name(path, job)
+    OwnFiles.set_displaced(displaced)
     note_use()
     _discard(hidden)
     return hidden

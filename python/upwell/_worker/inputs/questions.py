@@ -80,7 +80,7 @@ def _asking(real: Any, name: str) -> Any:
         if not path or not is_logged(path, asker[1]):
             return real(*args, **keywords)
         site = site_for(asker[0], name, path, args, keywords) if descriptor is None else sites.at(asker[0], name, path)
-        if owned.displaced and args and descriptor is None:
+        if owned.has_displaced() and args and descriptor is None:
             args = owned.follow(subject, path), *args[1:]
         ask = functools.partial(real, *args, **keywords)
         if name in _LISTINGS:

@@ -13,7 +13,7 @@ import stat
 from pathlib import PurePath
 from typing import TYPE_CHECKING, NamedTuple
 
-from upwell._native import Noise, Recorder
+from upwell._native import Noise, OwnFiles, Recorder
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import branches, disks, native_reads
 
@@ -90,10 +90,11 @@ class Candidates:
         try:
             places = {str(each) for place in copies for each in (place, *PurePath(place).parents)}
             removed = [place for place in places if _recall_removal(place)]
+            is_logging = OwnFiles.is_logging()
         finally:
             Recorder.set_paused(was_paused)
         for place, copy in sorted(copies.items()):
-            would_be_made = self._is_early and place in self._native
+            would_be_made = self._is_early and place in self._native and not is_logging
             if is_removed := any(_is_within(place, each) for each in removed):
                 self._copied.discard(place)
                 self._native.discard(place)

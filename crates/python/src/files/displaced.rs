@@ -1,0 +1,59 @@
+//! The paths that lead to other files for this job, since another's are there: see `_worker/inputs/owned.py`.
+
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+struct Paths {
+    /// Each with its hidden name.
+    all: BTreeMap<PathBuf, PathBuf>,
+    /// Python has yet to hear of these.
+    new: Vec<(PathBuf, PathBuf)>,
+}
+
+static PATHS: Mutex<Paths> = Mutex::new(Paths { all: BTreeMap::new(), new: Vec::new() });
+static HAS_ANY: AtomicBool = AtomicBool::new(false);
+
+fn paths() -> MutexGuard<'static, Paths> {
+    PATHS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub fn has_any() -> bool {
+    HAS_ANY.load(Relaxed)
+}
+
+pub fn set(all: BTreeMap<PathBuf, PathBuf>) {
+    HAS_ANY.store(!all.is_empty(), Relaxed);
+    *paths() = Paths { all, new: Vec::new() };
+}
+
+pub fn take_new() -> Vec<(PathBuf, PathBuf)> {
+    if has_any() { std::mem::take(&mut paths().new) } else { Vec::new() }
+}
+
+/// Gives the job an empty file of its own. `job` is the same in every attempt.
+pub fn add(path: &Path, job: u64) -> Option<()> {
+    let place = super::place_of(path)?;
+    let name = OsString::from_iter([".".as_ref(), place.file_name()?, format!(".upwell-{job:x}").as_ref()]);
+    let hidden = place.with_file_name(name);
+    _ = std::fs::remove_file(&hidden);
+    File::create_new(&hidden).ok()?;
+    let mut paths = paths();
+    paths.all.insert(place.clone(), hidden.clone());
+    paths.new.push((place, hidden));
+    HAS_ANY.store(true, Relaxed);
+    Some(())
+}
+
+/// None if the path leads where it says.
+pub fn find(path: PathBuf) -> Option<PathBuf> {
+    let (place, paths) = (super::place_of(&path)?, paths());
+    let (top, hidden) = place.ancestors().find_map(|top| paths.all.get_key_value(top))?;
+    hidden.symlink_metadata().ok()?;
+    Some(hidden.iter().chain(place.strip_prefix(top).ok()?).collect())
+}

@@ -1,0 +1,412 @@
+//! Puts what a step's native code does to files on the step's tape, so that a replay reads the same and changes nothing.
+//!
+//! A step may change a file in a way that the tape cannot follow: by a map, by a library's own thread, or too often. It
+//! is then *unlogged*, as its tape says, and all of its native calls are made for real in every attempt. Its reads are
+//! too, or it would write back what is stale.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::RawFd;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+use std::{fs, process};
+
+use upwell_client::Site;
+use upwell_files::entries::{Entry, Outcome, Request};
+use upwell_interpose::Syscall;
+use upwell_protocol::TaskId;
+
+use super::calls::{self, ByDescriptor, ByPath, PathArgument};
+use super::displaced;
+use super::sessions::{self, FAILED, Past, Session, Step};
+use super::tape::{Tape, fill};
+
+/// The branch, and the site, of the entry which says that a step is unlogged.
+const UNLOGGED: u64 = 0x756e_6c6f_6767_6564;
+/// Each change waits for a save and a sync, so a step that makes a million would never end.
+const MAX_WAITED: Duration = Duration::from_secs(20);
+const MAX_READ_BYTES: usize = 256 << 20;
+/// A tape moves between nodes in one piece.
+const LARGE_TAPE_BYTES: usize = 8 << 20;
+const MAX_CALLS: usize = 50_000;
+const MAX_STEPS: usize = 2048;
+/// Stands for the root, in the copies that `native_files.py` gives a library.
+const MIRROR: &str = ".upwell-mirror";
+const NOT_FOR_CONTENTS: i32 = libc::O_TMPFILE | libc::O_PATH | libc::O_DIRECT;
+
+struct StepState {
+    tape: Tape,
+    /// The process that has looked whether it is unlogged. One that is restored from an image must look again.
+    reader: u32,
+    is_unlogged: bool,
+    /// Those that have logged changes.
+    changed: BTreeSet<PathBuf>,
+    /// Those that were lost with their disk, and that this attempt writes for real.
+    afresh: BTreeSet<PathBuf>,
+    waited: Duration,
+    read_bytes: usize,
+    calls: usize,
+}
+
+struct State {
+    steps: BTreeMap<TaskId, StepState>,
+    /// One is taken out while its thread is in a call.
+    sessions: BTreeMap<RawFd, Option<Session>>,
+}
+
+static STATE: Mutex<State> = Mutex::new(State { steps: BTreeMap::new(), sessions: BTreeMap::new() });
+static OPEN_SESSIONS: AtomicUsize = AtomicUsize::new(0);
+static HAS_STEPS: AtomicBool = AtomicBool::new(false);
+/// Files have been changed in this attempt behind the tape's back, so what that says of them no longer holds.
+static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
+
+fn state() -> MutexGuard<'static, State> {
+    STATE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn with_step<T>(tape: Tape, act: impl FnOnce(&mut StepState) -> T) -> Option<T> {
+    state().steps.get_mut(&tape.step).map(act)
+}
+
+pub fn end_task() {
+    if HAS_STEPS.load(Relaxed) || IS_SUSPENDED.load(Relaxed) {
+        [&HAS_STEPS, &IS_SUSPENDED].iter().for_each(|flag| flag.store(false, Relaxed));
+        state().steps.clear();
+    }
+}
+
+/// Whether a replay of the calling thread's step makes none of its native changes again.
+pub fn is_logging() -> bool {
+    upwell_interpose::is_up() && logging_tape().is_some()
+}
+
+/// For the rest of this task, or of this actor's process.
+pub fn suspend() {
+    IS_SUSPENDED.store(true, Relaxed);
+    stop_logging(None);
+}
+
+/// For one step, or for all. Their sessions end as they are next used.
+fn stop_logging(step: Option<TaskId>) {
+    let mut state = state();
+    let steps = state.steps.values_mut().filter(|it| step.is_none_or(|step| step == it.tape.step) && !it.is_unlogged);
+    let tapes: Vec<_> = steps.map(|it| (it.is_unlogged = true, it.tape).1).collect();
+    drop(state);
+    for tape in tapes {
+        tape.as_branch(UNLOGGED, || {
+            tape.record(Site(UNLOGGED), &Entry::Unlogged);
+            _ = tape.save();
+        });
+    }
+}
+
+/// The calling thread's tape, if its calls are to be on that.
+fn logging_tape() -> Option<Tape> {
+    let tape = Tape::of_this_thread()?;
+    if with_step(tape, |step| step.reader) != Some(process::id()) {
+        let is_unlogged = tape.as_branch(UNLOGGED, || tape.recall(Site(UNLOGGED))).is_some();
+        let mut state = state();
+        if state.steps.len() >= MAX_STEPS {
+            state.steps.pop_first();
+        }
+        let step = state.steps.entry(tape.step).or_insert_with(|| StepState {
+            tape,
+            reader: 0,
+            is_unlogged,
+            changed: BTreeSet::new(),
+            afresh: BTreeSet::new(),
+            waited: Duration::ZERO,
+            read_bytes: 0,
+            calls: 0,
+        });
+        (step.reader, step.is_unlogged) = (process::id(), step.is_unlogged || is_unlogged);
+        HAS_STEPS.store(true, Relaxed);
+    }
+    if IS_SUSPENDED.load(Relaxed) || with_step(tape, |step| step.waited > MAX_WAITED)? {
+        stop_logging(Some(tape.step));
+    }
+    with_step(tape, |step| (!step.is_unlogged).then(|| (step.calls += 1, tape).1))?
+}
+
+/// Reads alone are not worth giving up what has been logged.
+fn has_room_for_reads(tape: Tape) -> bool {
+    with_step(tape, |step| step.calls < MAX_CALLS && step.read_bytes < MAX_READ_BYTES).unwrap_or(false)
+}
+
+/// A file is about to be used for real. If it has logged changes, a replay that left them out could not do that.
+fn note_unlogged_use(path: &Path) {
+    let steps: Vec<_> = state().steps.values().filter(|it| it.changed.contains(path)).map(|it| it.tape.step).collect();
+    steps.into_iter().for_each(|step| stop_logging(Some(step)));
+}
+
+fn is_for_tape(path: &Path) -> bool {
+    super::is_users(path) && !path.starts_with("/dev") && !upwell_interpose::is_installed(&calls::c_string(path))
+}
+
+/// The result, unless the call is to be made as any other is.
+pub fn handle_path(call: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Option<i64> {
+    let is_change = match kind {
+        ByPath::Open { flags } => flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != 0,
+        ByPath::Remove | ByPath::Move => true,
+        _ => false,
+    };
+    let is_pythons = Tape::of_this_thread().is_some();
+    if !is_pythons && !HAS_STEPS.load(Relaxed) {
+        return None;
+    }
+    let paths: Vec<_> = arguments.iter().map(|it| it.absolute(call)).collect::<Option<_>>()?;
+    if !paths.iter().any(|path| is_for_tape(path)) {
+        return None;
+    }
+    let is_logged_kind = !matches!(kind, ByPath::Make | ByPath::Other);
+    let Some(tape) = is_logged_kind.then(logging_tape).flatten() else {
+        if is_change && HAS_STEPS.load(Relaxed) {
+            // What it writes may come of what earlier calls were given by the tape.
+            upwell_interpose::note(call);
+            suspend();
+        } else if !matches!(kind, ByPath::Ask { .. }) && (is_logged_kind || !calls::only_looks(call)) {
+            paths.iter().for_each(|path| note_unlogged_use(path));
+            // A folder or a link is made again, and for the same reasons only if those are saved.
+            _ = Tape::of_this_thread()
+                .filter(|tape| !is_logged_kind && with_step(*tape, |_| ()).is_some())
+                .map(Tape::save);
+        }
+        return None;
+    };
+    let is_afresh = |path: &PathBuf| with_step(tape, |step| step.afresh.contains(path)).unwrap_or(true);
+    match (kind, &paths[..]) {
+        (ByPath::Move, [source, target]) if is_afresh(source) => begin_afresh(tape, target),
+        (ByPath::Move, [_, target]) if is_afresh(target) => (stop_logging(Some(tape.step)), None).1,
+        (_, [path]) if is_afresh(path) => None,
+        (ByPath::Open { flags }, [path]) if flags & NOT_FOR_CONTENTS == 0 => open(tape, call, path, flags),
+        (ByPath::Ask { output }, [path]) => ask(tape, call, path, output),
+        (ByPath::Remove | ByPath::Move, _) => change(tape, call, &paths),
+        _ => None,
+    }
+}
+
+/// Ahead of a call that begins a file afresh. A replay makes that again, but not to another machine's file.
+pub fn spare_anothers(call: &Syscall, argument: PathArgument) -> Option<()> {
+    let tape = Tape::of_this_thread()?;
+    let paths = [argument.absolute(call).filter(|path| is_for_tape(path))?];
+    let ([path], site) = (&paths, site_of(call, &paths, libc::O_TRUNC));
+    let Some(Entry::Opened { place, .. }) = tape.recall(site) else {
+        tape.record(site, &Entry::Opened { token: 0, is_new: true, stamp: (0, 0), place: sessions::place_of(path) });
+        return None;
+    };
+    let is_anothers = path.is_file() && !sessions::is_in_place(place, path) && !super::is_own(path);
+    (is_anothers && displaced::find(path.clone()).is_none()).then(|| displaced::add(path, Site::of(&tape.step).0))?
+}
+
+fn begin_afresh(tape: Tape, path: &Path) -> Option<i64> {
+    with_step(tape, |step| step.afresh.insert(path.into()));
+    None
+}
+
+fn note_change(tape: Tape, paths: &[PathBuf]) {
+    with_step(tape, |step| step.changed.extend(paths.iter().cloned()));
+}
+
+fn site_of(call: &Syscall, paths: &[PathBuf], flags: i32) -> Site {
+    let name = |path: &PathBuf| match path.ancestors().find(|folder| folder.ends_with(MIRROR)) {
+        Some(mirror) => Path::new("/").join(path.strip_prefix(mirror).unwrap_or(path)).into_os_string(),
+        None => path.into(),
+    };
+    Site::of(&("native", call.number, paths.iter().map(name).collect::<Vec<_>>(), flags))
+}
+
+/// The first entry at a site that is no intent, and whether the file was there when an intent before it was saved.
+fn recall_outcome(tape: Tape, site: Site) -> (Option<Entry>, Option<bool>) {
+    let mut was_there = None;
+    loop {
+        match tape.recall(site) {
+            Some(Entry::Begun(_, stamp)) => was_there = was_there.or(Some(stamp.is_some())),
+            entry => return (entry, was_there),
+        }
+    }
+}
+
+/// Saves the intent to change what is at this path, or confirms that an earlier attempt's is saved.
+fn begin(tape: Tape, site: Site, request: Request, path: &Path, is_begun: bool) -> bool {
+    let began = Instant::now();
+    if !is_begun {
+        tape.record(site, &Entry::Begun(request, path.symlink_metadata().ok().as_ref().map(sessions::stamp_of)));
+    }
+    let is_saved = tape.confirm_past() && tape.save();
+    with_step(tape, |step| step.waited += began.elapsed());
+    is_saved
+}
+
+fn done(call: &Syscall, result: i64) -> Entry {
+    Entry::Done((call.number, [0; 3]), Outcome { result, ..Outcome::default() })
+}
+
+fn open(tape: Tape, call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
+    let (paths, is_writable) = ([path.to_owned()], flags & libc::O_ACCMODE != libc::O_RDONLY);
+    let site = site_of(call, &paths, flags);
+    let was_there = loop {
+        let (token, is_new, stamp, place) = match recall_outcome(tape, site) {
+            (Some(Entry::Opened { token, is_new, stamp, place }), _) => (token, is_new, stamp, place),
+            (Some(Entry::Done(_, outcome)), _) => return Some(outcome.result),
+            (_, was_there) => break was_there,
+        };
+        let is_in_place = sessions::is_in_place(place, path);
+        if !is_in_place && is_writable && (is_new || super::is_own(path)) {
+            return begin_afresh(tape, path);
+        }
+        match Session::recall(tape, path.into(), token, flags, stamp, is_in_place) {
+            Past::Session(session) => {
+                if is_new {
+                    super::note_own(path);
+                }
+                return Some(adopt(tape, call, session, &paths));
+            }
+            Past::Unlogged => return (note_unlogged_use(path), None).1,
+            Past::Abandoned => {}
+        }
+    };
+    let found = fs::metadata(path).ok();
+    if found.as_ref().is_some_and(|it| !it.is_file()) || (!is_writable && !has_room_for_reads(tape)) {
+        return (note_unlogged_use(path), None).1;
+    }
+    let is_made = was_there == Some(false) && found.is_some();
+    let is_new = flags & libc::O_TRUNC != 0 || (flags & libc::O_CREAT != 0 && (found.is_none() || is_made));
+    if is_new && !begin(tape, site, (call.number, [0; 3]), path, was_there.is_some()) {
+        return Some(FAILED);
+    }
+    let mut call = *call;
+    if is_made {
+        call.arguments[if call.number == libc::SYS_open { 1 } else { 2 }] &= !(libc::O_EXCL as usize);
+    }
+    let result = calls::perform(&call);
+    let Some(metadata) = fs::metadata(format!("/proc/thread-self/fd/{result}")).ok().filter(|_| result >= 0) else {
+        tape.record(site, &done(&call, result));
+        return Some(result);
+    };
+    if is_new && tape.is_durable() {
+        _ = upwell_files::sync(&paths, super::claim_thread);
+    }
+    let mut token = [0; 8];
+    // SAFETY: it fills only that.
+    unsafe { libc::getrandom(token.as_mut_ptr().cast(), token.len(), 0) };
+    let (token, stamp) = (u64::from_ne_bytes(token), sessions::stamp_of(&metadata));
+    tape.record(site, &Entry::Opened { token, is_new, stamp, place: sessions::place_of(path) });
+    Some(adopt(tape, &call, Session::new(tape, path.into(), token, flags, result as RawFd), &paths))
+}
+
+fn adopt(tape: Tape, call: &Syscall, session: Session, paths: &[PathBuf]) -> i64 {
+    if session.is_writable() {
+        note_change(tape, paths);
+    }
+    // The file may stay open when its step has ended, and then only an image would do.
+    if session.is_author() {
+        upwell_interpose::mark_as_recorded(session.descriptor(), true);
+    } else if session.is_writable() {
+        upwell_interpose::note(call);
+    }
+    let (mut state, descriptor) = (state(), session.descriptor());
+    state.sessions.insert(descriptor, Some(session));
+    OPEN_SESSIONS.store(state.sessions.len(), Relaxed);
+    descriptor.into()
+}
+
+fn ask(tape: Tape, call: &Syscall, path: &Path, output: Option<(usize, usize)>) -> Option<i64> {
+    let site = site_of(call, &[path.to_owned()], calls::manner_of(call));
+    let address = output.map_or(0, |(place, _)| call.arguments[place]);
+    if let Some(Entry::Done(_, outcome)) = tape.recall(site) {
+        // SAFETY: the same call has had these bytes written there.
+        unsafe { fill(address, &tape.fetch(&outcome.output)?) };
+        return Some(outcome.result);
+    }
+    // A folder that native code makes is made again, so a replay must see whether it is there.
+    if !has_room_for_reads(tape) || path.is_dir() {
+        return None;
+    }
+    let result = calls::perform(call);
+    let bytes = calls::copy_from(address, output.filter(|_| result == 0).map_or(0, |(_, length)| length));
+    let output = tape.output_of(bytes, false)?;
+    tape.record(site, &Entry::Done((call.number, [0; 3]), Outcome { result, position: 0, output }));
+    Some(result)
+}
+
+/// A removal, or a move.
+fn change(tape: Tape, call: &Syscall, paths: &[PathBuf]) -> Option<i64> {
+    let (site, source) = (site_of(call, paths, 0), &paths[0]);
+    upwell_interpose::note(call);
+    note_change(tape, paths);
+    let was_there = match recall_outcome(tape, site) {
+        (Some(Entry::Done(_, outcome)), _) => return Some(outcome.result),
+        (_, was_there) => was_there,
+    };
+    if source.is_dir() {
+        return (stop_logging(Some(tape.step)), None).1; // The files in it are known by their paths.
+    }
+    if !begin(tape, site, (call.number, [0; 3]), source, was_there.is_some()) {
+        return Some(FAILED);
+    }
+    let is_made = was_there == Some(true) && source.symlink_metadata().is_err();
+    let result = if is_made { 0 } else { calls::perform(call) };
+    if tape.is_durable() {
+        _ = upwell_files::sync(paths, super::claim_thread);
+    }
+    tape.record(site, &done(call, result));
+    Some(if tape.save() { result } else { FAILED })
+}
+
+/// The result, unless the call is to be made as any other is.
+pub fn handle_descriptor(call: &Syscall, is_stand_ins: bool) -> Option<i64> {
+    (OPEN_SESSIONS.load(Relaxed) > 0).then_some(())?;
+    let kind = calls::by_descriptor(call);
+    // The engine looks at every descriptor ahead of an image.
+    let only_looks = matches!(kind, ByDescriptor::Ask { .. } | ByDescriptor::GetFlags);
+    if kind == ByDescriptor::Harmless || (is_stand_ins && only_looks) {
+        return None;
+    }
+    let (descriptor, session) = {
+        let mut state = state();
+        let (descriptor, slot) = state.sessions.iter_mut().find(|(descriptor, _)| calls::uses(call, **descriptor))?;
+        if slot.as_ref().is_some_and(Session::is_author) && ![ByDescriptor::Close, ByDescriptor::Other].contains(&kind)
+        {
+            return None;
+        }
+        (*descriptor, slot.take())
+    };
+    let Some(mut session) = session else {
+        return (suspend(), None).1; // Two threads are using it at once.
+    };
+    let is_change = matches!(kind, ByDescriptor::Write | ByDescriptor::Change);
+    let tape = (!is_stand_ins).then(logging_tape).flatten().filter(|it| it.is_of(session.tape));
+    let step = tape.filter(|tape| session.is_writable() || has_room_for_reads(*tape)).map(|tape| {
+        let (began, is_tape_large) = (Instant::now(), with_step(tape, |it| it.read_bytes > LARGE_TAPE_BYTES));
+        let step = session.handle(call, is_tape_large.unwrap_or(true));
+        with_step(tape, |it| match step {
+            Step::Answer(count @ 1..) if kind == ByDescriptor::Read => it.read_bytes += count as usize,
+            _ if is_change || kind == ByDescriptor::Close => it.waited += began.elapsed(),
+            _ => {}
+        });
+        step
+    });
+    if is_change && !is_stand_ins {
+        upwell_interpose::note(call);
+    }
+    let (result, is_logged) = match step {
+        Some(Step::Answer(result)) => (Some(result), true),
+        Some(Step::Pass) => (None, true),
+        Some(Step::Unlogged(result)) => (result.inspect(|_| upwell_interpose::note(call)), false),
+        None => (None, false),
+    };
+    let mut state = state();
+    if is_logged && kind != ByDescriptor::Close {
+        state.sessions.insert(descriptor, Some(session));
+        return result;
+    }
+    state.sessions.remove(&descriptor);
+    OPEN_SESSIONS.store(state.sessions.len(), Relaxed);
+    drop(state);
+    if !is_logged {
+        note_unlogged_use(&session.path);
+        session.end_logging();
+    }
+    result
+}

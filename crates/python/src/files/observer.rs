@@ -1,0 +1,63 @@
+//! Is shown each of a worker's system calls on files, if the net is up.
+
+use upwell_interpose::{Excuse, Observer, Syscall, Verdict, set_excuse};
+
+use super::calls::{self, ByPath, PathArgument};
+use super::notes::{self, Act};
+use super::{displaced, native};
+
+pub struct Files;
+
+impl Observer for Files {
+    fn before(&self, call: &Syscall) -> Verdict {
+        let excuse = set_excuse(Excuse::None);
+        set_excuse(excuse);
+        let is_stand_ins = call.is_claimed || excuse != Excuse::None;
+        let result = match calls::by_path(call) {
+            None => native::handle_descriptor(call, is_stand_ins),
+            Some(_) if is_stand_ins => None,
+            Some((kind, arguments)) => handle_path(call, kind, arguments),
+        };
+        result.map_or(Verdict::Unknown, Verdict::Answer)
+    }
+
+    fn wants_result(&self, _call: &Syscall) -> bool {
+        false
+    }
+
+    fn after(&self, _call: &Syscall, _result: i64) {}
+}
+
+fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Option<i64> {
+    let (mut call, mut places) = (*given, [None, None]);
+    if matches!(kind, ByPath::Open { flags } if flags & libc::O_TRUNC != 0) {
+        native::spare_anothers(given, arguments[0]);
+    }
+    if displaced::has_any() {
+        for (argument, place) in arguments.iter().zip(&mut places) {
+            *place = argument.absolute(given).and_then(displaced::find).map(|it| calls::c_string(&it));
+            place.as_ref().inspect(|place| call.arguments[argument.path] = place.as_ptr().expose_provenance());
+        }
+    }
+    note_ownership(&call, kind, arguments);
+    let is_redirected = places.iter().any(Option::is_some);
+    native::handle_path(&call, kind, arguments)
+        .or_else(|| is_redirected.then(|| (upwell_interpose::note(given), calls::perform(&call)).1))
+}
+
+fn note_ownership(call: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Option<()> {
+    let is_change = match kind {
+        ByPath::Open { flags } => flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != 0,
+        ByPath::Move | ByPath::Make | ByPath::Remove => true,
+        ByPath::Ask { .. } | ByPath::Other => false,
+    };
+    let [first, last] = &mut is_change.then_some([[0; libc::PATH_MAX as usize]; 2])?;
+    let name = |argument: &PathArgument, buffer| Some((argument.folder_in(call), argument.read(call, buffer)?));
+    let (source, target) = (name(arguments.first()?, first)?, name(arguments.last()?, last)?);
+    match kind {
+        ByPath::Open { flags } => notes::note_open(target, flags),
+        ByPath::Move => notes::note(&[(Act::Move, source), (Act::Move, target)]),
+        ByPath::Make if !notes::exists(target) => notes::note(&[(Act::Make, target)]),
+        _ => notes::note(&[(Act::Write, target)]),
+    }
+}

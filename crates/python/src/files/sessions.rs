@@ -1,0 +1,364 @@
+//! A *session* is native code's use of one descriptor, from its opening to its closing.
+//!
+//! Each call is on the tape with its outcome, and each change is saved as begun before it is made. A replay is given the
+//! outcomes and changes nothing. Where the entries end, it goes on with the file, if that is as they left it.
+
+use std::collections::VecDeque;
+use std::fs::{self, File, Metadata};
+use std::io::{Read, Seek, SeekFrom};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+use std::{process, thread};
+
+use rustix::fs::{MemfdFlags, Mode, OFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, memfd_create};
+use upwell_client::Site;
+use upwell_files::entries::{Entry, Outcome, Place, Request, Stamp};
+use upwell_interpose::Syscall;
+
+use super::calls::{self, ByDescriptor};
+use super::tape::{Tape, fill};
+
+/// Has the file's stamp after a session's latest change, whose outcome is saved only with the next.
+const LAST_CHANGE: &str = "user.upwell.last_change";
+const LOCK_TICK: Duration = Duration::from_millis(20);
+/// NFS, Lustre, GPFS, CephFS, BeeGFS, SMB and FUSE.
+const SERVED: [i64; 8] =
+    [0x6969, 0x0bd0_0bd0, 0x4750_4653, 0x00c3_6400, 0x1983_0326, 0xff53_4d42, 0xfe53_4d42, 0x6573_5546];
+pub const FAILED: i64 = -libc::EIO as i64;
+
+pub struct Session {
+    pub tape: Tape,
+    pub path: PathBuf,
+    token: u64,
+    flags: i32,
+    descriptor: RawFd,
+    /// What earlier attempts did, and this one has yet to come to.
+    past: VecDeque<Entry>,
+    /// The process that has looked for that. One that is restored from an image must look again.
+    reader: u32,
+    /// The log says that it was closed, so the descriptor is not the file's.
+    is_over: bool,
+    has_changed: bool,
+    has_diverged: bool,
+}
+
+/// What a replay makes of a session that is on its tape.
+pub enum Past {
+    Session(Session),
+    /// It must use the file itself.
+    Unlogged,
+    /// It must open the file anew.
+    Abandoned,
+}
+
+/// What becomes of a call.
+pub enum Step {
+    Answer(i64),
+    /// It is made as any other is.
+    Pass,
+    /// It has been made, with this result, or has yet to be. Either way the tape has no room for it.
+    Unlogged(Option<i64>),
+}
+
+fn borrow(descriptor: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: it is used only during a call that was given it.
+    unsafe { BorrowedFd::borrow_raw(descriptor) }
+}
+
+pub fn stamp_of(metadata: &Metadata) -> Stamp {
+    (metadata.len(), metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec()))
+}
+
+fn link_to(descriptor: RawFd) -> PathBuf {
+    format!("/proc/thread-self/fd/{descriptor}").into()
+}
+
+fn stamp_at(descriptor: RawFd) -> Option<Stamp> {
+    fs::metadata(link_to(descriptor)).ok().as_ref().map(stamp_of)
+}
+
+pub fn place_of(path: &Path) -> Place {
+    let identity = |path: &Path| {
+        let born = |it: &Metadata| Some(it.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64);
+        fs::metadata(path).map_or((0, 0), |it| (it.ino(), born(&it).unwrap_or(0)))
+    };
+    let folder = path.parent().unwrap_or(path);
+    let is_served = rustix::fs::statfs(folder).is_ok_and(|it| SERVED.contains(&it.f_type));
+    let boot = || Site::of(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()).0;
+    Place { file: identity(path), folder: identity(folder), boot: if is_served { 0 } else { boot() } }
+}
+
+/// Whether what was done there the first time is still in effect.
+pub fn is_in_place(first: Place, path: &Path) -> bool {
+    let now = place_of(path);
+    // A server need not say when a file was made, even if its own disk does.
+    let is_same = |one: (u64, u64), other: (u64, u64)| one == other || (one.0 == other.0 && one.1.min(other.1) == 0);
+    let is_same_machine = first.boot == now.boot || first.boot.min(now.boot) == 0;
+    is_same(first.file, now.file) || (is_same(first.folder, now.folder) && is_same_machine)
+}
+
+impl Session {
+    /// For a descriptor that has just been opened.
+    pub fn new(tape: Tape, path: PathBuf, token: u64, flags: i32, descriptor: RawFd) -> Self {
+        let (past, reader) = (VecDeque::new(), process::id());
+        Session {
+            tape,
+            path,
+            token,
+            flags,
+            descriptor,
+            past,
+            reader,
+            is_over: false,
+            has_changed: false,
+            has_diverged: false,
+        }
+    }
+
+    /// `stamp` is the file's at the first opening.
+    pub fn recall(tape: Tape, path: PathBuf, token: u64, flags: i32, stamp: Stamp, is_in_place: bool) -> Past {
+        let mut session = Session::new(tape, path, token, flags, -1);
+        session.read_past();
+        if session.past.iter().any(|entry| matches!(entry, Entry::Abandoned)) {
+            return Past::Abandoned;
+        }
+        let is_kept = |entry: &Entry| match entry {
+            Entry::Done(_, outcome) => tape.fetch(&outcome.output).is_some(),
+            entry => !matches!(entry, Entry::Unlogged),
+        };
+        if !session.past.iter().all(is_kept) {
+            return Past::Unlogged;
+        }
+        session.is_over = matches!(session.past.back(), Some(Entry::Done((libc::SYS_close, _), _)));
+        let closes_on_exec = if flags & libc::O_CLOEXEC == 0 { MemfdFlags::empty() } else { MemfdFlags::CLOEXEC };
+        let opened = match session.is_over {
+            true if session.is_author() => {
+                session.open_nameless().or_else(|| memfd_create("replayed", closes_on_exec).ok())
+            }
+            false if session.is_author() => None,
+            true => memfd_create("replayed", closes_on_exec).ok(),
+            false => is_in_place.then(|| session.open_as_left(stamp)).flatten(),
+        };
+        let Some(opened) = opened else {
+            tape.record(Site(token), &Entry::Abandoned);
+            return Past::Abandoned;
+        };
+        session.descriptor = opened.into_raw_fd();
+        Past::Session(session)
+    }
+
+    /// It may grow large, so it is better on the disk.
+    fn open_nameless(&self) -> Option<OwnedFd> {
+        let kept = OFlags::from_bits_retain(self.flags as u32) & (OFlags::ACCMODE | OFlags::APPEND | OFlags::CLOEXEC);
+        rustix::fs::open(self.path.parent()?, kept | OFlags::TMPFILE, Mode::RUSR | Mode::WUSR).ok()
+    }
+
+    fn read_past(&mut self) {
+        self.past.extend(std::iter::from_fn(|| self.tape.recall(Site(self.token))));
+        self.reader = process::id();
+    }
+
+    /// The file, with the locks that the session held, unless another has changed it since. Those died with their holder,
+    /// and the library's memory will describe the file as it was.
+    fn open_as_left(&self, first: Stamp) -> Option<OwnedFd> {
+        let flags = OFlags::from_bits_retain(self.flags as u32) - OFlags::CREATE - OFlags::EXCL;
+        let file = rustix::fs::open(&self.path, flags, Mode::empty()).ok()?;
+        let mut last = Some(first);
+        for entry in &self.past {
+            match entry {
+                Entry::Begun(_, stamp) => last = *stamp,
+                Entry::Done(request @ (libc::SYS_flock | libc::SYS_fcntl, _), Outcome { result: 0, .. }) => {
+                    while !calls::try_lock(*request, file.as_raw_fd()) {
+                        thread::sleep(LOCK_TICK);
+                    }
+                }
+                _ => {}
+            }
+        }
+        let (stamp, mut marked) = (stamp_at(file.as_raw_fd())?, [0; 8]);
+        let is_marked = fgetxattr(&file, LAST_CHANGE, &mut marked).is_ok() && marked == self.mark_of(stamp);
+        (self.only_appends() || last == Some(stamp) || is_marked).then_some(file)
+    }
+
+    fn mark_of(&self, stamp: Stamp) -> [u8; 8] {
+        Site::of(&(self.token, stamp)).0.to_le_bytes()
+    }
+
+    pub fn descriptor(&self) -> RawFd {
+        self.descriptor
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.flags & libc::O_ACCMODE != libc::O_RDONLY
+    }
+
+    /// It began with an empty file, so only its closing is logged. If that is not, a replay writes it all again.
+    pub fn is_author(&self) -> bool {
+        self.flags & libc::O_TRUNC != 0
+    }
+
+    fn only_writes(&self) -> bool {
+        self.flags & libc::O_ACCMODE == libc::O_WRONLY
+    }
+
+    fn only_appends(&self) -> bool {
+        self.only_writes() && self.flags & libc::O_APPEND != 0
+    }
+
+    /// From now on it is a descriptor like any other, of the file itself.
+    pub fn end_logging(self) {
+        self.tape.as_branch(self.tape.branch.id, || self.tape.record(Site(self.token), &Entry::Unlogged));
+        let flags = OFlags::from_bits_retain(self.flags as u32) - OFlags::CREATE - OFlags::EXCL - OFlags::TRUNC;
+        if let Some(file) = self.is_over.then(|| rustix::fs::open(&self.path, flags, Mode::empty()).ok()).flatten() {
+            _ = rustix::fs::seek(&file, rustix::fs::SeekFrom::Start(self.position()));
+            // SAFETY: the number is the program's, and stays so.
+            unsafe { libc::dup3(file.as_raw_fd(), self.descriptor, self.flags & libc::O_CLOEXEC) };
+        }
+    }
+
+    fn position(&self) -> u64 {
+        rustix::fs::tell(borrow(self.descriptor)).unwrap_or(0)
+    }
+
+    /// `is_tape_large` has even a small read go to the store.
+    pub fn handle(&mut self, call: &Syscall, is_tape_large: bool) -> Step {
+        let (kind, request) = (calls::by_descriptor(call), calls::request_of(call));
+        if self.reader != process::id() {
+            self.read_past();
+        }
+        if self.is_author() && kind == ByDescriptor::Close {
+            self.is_over |= !self.past.is_empty();
+            self.has_changed = !self.is_over;
+            _ = (self.has_changed && self.tape.is_durable()).then(|| rustix::fs::fdatasync(borrow(self.descriptor)));
+        }
+        match kind {
+            ByDescriptor::Harmless => return Step::Pass,
+            ByDescriptor::GetFlags => return Step::Answer((self.flags & !(libc::O_CLOEXEC | libc::O_CREAT)).into()),
+            ByDescriptor::Other => return Step::Unlogged(None),
+            ByDescriptor::Close if self.has_diverged || !self.past.is_empty() => return Step::Pass,
+            _ if self.has_diverged => return Step::Answer(FAILED),
+            _ => {}
+        }
+        match self.replay(call, kind, request) {
+            Some(step) => step,
+            None => self.perform(call, kind, request, is_tape_large),
+        }
+    }
+
+    /// None if the entries have ended.
+    fn replay(&mut self, call: &Syscall, kind: ByDescriptor, request: Request) -> Option<Step> {
+        let is_blind = kind == ByDescriptor::Write && self.only_writes() && (self.is_over || self.only_appends());
+        // A line may hold the time, and be longer or shorter. Nothing that is read here could show that.
+        let matches = |logged: &Request| *logged == request || (is_blind && logged.0 == request.0);
+        let whole = || calls::written_bytes(call) as i64;
+        if let (Some(Entry::Begun(logged, _)), Some(_)) = (self.past.front(), self.past.get(1))
+            && matches(logged)
+        {
+            while matches!((self.past.front(), self.past.get(1)), (Some(Entry::Begun(..)), Some(_))) {
+                self.past.pop_front();
+            }
+        }
+        match self.past.front()? {
+            Entry::Done(logged, outcome) if matches(logged) => {
+                let result = if *logged == request { outcome.result } else { whole() };
+                let output = self.tape.fetch(&outcome.output)?;
+                // SAFETY: the same request has had these bytes written there.
+                output_of(call, kind).inspect(|address| unsafe { fill(*address, &output) });
+                _ = rustix::fs::seek(borrow(self.descriptor), rustix::fs::SeekFrom::Start(outcome.position));
+                self.has_changed |= matches!(kind, ByDescriptor::Write | ByDescriptor::Change);
+                self.past.pop_front();
+                Some(Step::Answer(result))
+            }
+            Entry::Begun(logged, stamp) if matches(logged) => {
+                let is_append = kind == ByDescriptor::Write && self.flags & libc::O_APPEND != 0;
+                let is_made = is_append && stamp.is_some_and(|(size_bytes, _)| self.has_from(size_bytes, call));
+                self.past.clear();
+                is_made.then(|| {
+                    _ = rustix::fs::seek(borrow(self.descriptor), rustix::fs::SeekFrom::End(0));
+                    self.log(request, Outcome { result: whole(), ..Outcome::default() });
+                    Step::Answer(whole())
+                })
+            }
+            _ if is_blind && self.is_over => Some(Step::Answer(whole())),
+            _ if self.past.iter().any(|entry| matches!(entry, Entry::Begun(..))) => {
+                self.has_diverged = true;
+                Some(Step::Answer(FAILED))
+            }
+            _ => Some(Step::Unlogged(None)),
+        }
+    }
+
+    /// For an attempt that died in the very act of an append, when the file had this size.
+    fn has_from(&self, size_bytes: u64, call: &Syscall) -> bool {
+        let mut tail = Vec::new();
+        let read = |mut file: File| file.seek(SeekFrom::Start(size_bytes)).and_then(|_| file.read_to_end(&mut tail));
+        let read_apart = || File::open(&self.path).and_then(read);
+        upwell_files::apart(super::claim_thread, read_apart).is_ok()
+            && memchr::memmem::find(&tail, &calls::written_data(call)).is_some()
+    }
+
+    fn perform(&mut self, call: &Syscall, kind: ByDescriptor, request: Request, is_tape_large: bool) -> Step {
+        let (file, site) = (borrow(self.descriptor), Site(self.token));
+        match kind {
+            ByDescriptor::Write | ByDescriptor::Change => {
+                self.tape.record(site, &Entry::Begun(request, stamp_at(self.descriptor)));
+                if !self.tape.save() {
+                    return Step::Answer(FAILED);
+                }
+                let result = calls::perform(call);
+                if let Some(stamp) = stamp_at(self.descriptor).filter(|_| !self.only_appends()) {
+                    _ = fsetxattr(file, LAST_CHANGE, &self.mark_of(stamp), XattrFlags::empty());
+                }
+                // The log must not say that a change was made while a power cut could still undo it.
+                _ = self.tape.is_durable().then(|| rustix::fs::fdatasync(file));
+                self.has_changed = true;
+                self.log(request, Outcome { result, ..Outcome::default() });
+                Step::Answer(result)
+            }
+            ByDescriptor::Close => {
+                self.tape.record(site, &Entry::Done(request, Outcome::default()));
+                if self.has_changed && self.tape.save() && !self.only_appends() && !self.is_author() {
+                    _ = fremovexattr(file, LAST_CHANGE);
+                }
+                Step::Pass
+            }
+            ByDescriptor::Lock { waits: true } => {
+                self.log(request, Outcome::default());
+                Step::Pass
+            }
+            _ => {
+                // Others may come in as soon as a lock is given up.
+                if matches!(kind, ByDescriptor::Lock { .. }) && self.has_changed && !self.tape.save() {
+                    return Step::Answer(FAILED);
+                }
+                let result = calls::perform(call);
+                let length = match kind {
+                    ByDescriptor::Read => result.max(0) as usize,
+                    ByDescriptor::Ask { output: Some((_, length)) } if result == 0 => length,
+                    _ => 0,
+                };
+                let bytes = output_of(call, kind).map(|address| calls::copy_from(address, length)).unwrap_or_default();
+                let Some(output) = self.tape.output_of(bytes, is_tape_large) else {
+                    return Step::Unlogged(Some(result));
+                };
+                self.log(request, Outcome { result, position: 0, output });
+                Step::Answer(result)
+            }
+        }
+    }
+
+    fn log(&self, request: Request, outcome: Outcome) {
+        self.tape.record(Site(self.token), &Entry::Done(request, Outcome { position: self.position(), ..outcome }));
+    }
+}
+
+/// The address that a call fills.
+fn output_of(call: &Syscall, kind: ByDescriptor) -> Option<usize> {
+    match kind {
+        ByDescriptor::Read => Some(call.arguments[1]),
+        ByDescriptor::Ask { output } => output.map(|(place, _)| call.arguments[place]),
+        _ => None,
+    }
+}

@@ -1,0 +1,112 @@
+//! The calling thread's tape, for a thread that stands in a system call.
+
+use std::ptr;
+
+use pyo3::ffi;
+use upwell_client::{Host, Recorder, Site};
+use upwell_files::entries::{Entry, Output};
+use upwell_protocol::TaskId;
+use upwell_protocol::session::{Branch, PutKind};
+
+/// What is larger goes to the object store.
+const INLINE_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy)]
+pub struct Tape {
+    recorder: Recorder<'static>,
+    pub step: TaskId,
+    pub branch: Branch,
+}
+
+impl Tape {
+    /// None unless the thread is a branch of a step that has inputs.
+    pub fn of_this_thread() -> Option<Self> {
+        // SAFETY: it only reads a key of the thread's. A library's own thread must not touch thread-local variables.
+        let is_pythons = !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null();
+        let recorder = is_pythons.then(crate::inputs::recorder).flatten()?;
+        let (step, branch) = recorder.reader().filter(|_| !upwell_client::OwnTape::is_mounted())?;
+        Some(Tape { recorder, step, branch })
+    }
+
+    pub fn is_of(self, other: Tape) -> bool {
+        (self.step, self.branch.id) == (other.step, other.branch.id)
+    }
+
+    /// Does `work` as another branch of the step, from any thread.
+    pub fn as_branch<T>(self, id: u64, work: impl FnOnce() -> T) -> T {
+        let outer = self.recorder.enter(Some((self.step, Branch { id, shares_work: false })));
+        let was_paused = Recorder::set_paused(false);
+        let outcome = work();
+        Recorder::set_paused(was_paused);
+        self.recorder.enter(outer);
+        outcome
+    }
+
+    pub fn recall(self, site: Site) -> Option<Entry> {
+        Entry::decode(&self.recorder.recall(site)?)
+    }
+
+    pub fn record(self, site: Site, entry: &Entry) {
+        self.recorder.record(site, &entry.encode());
+    }
+
+    /// Returns whether all is saved. If not, this attempt is no longer the step's, and must change nothing.
+    #[must_use]
+    pub fn save(self) -> bool {
+        self.recorder.save(&self, true, false).is_ok()
+    }
+
+    #[must_use]
+    pub fn confirm_past(self) -> bool {
+        self.recorder.confirm_past(&self).is_ok()
+    }
+
+    pub fn is_durable(self) -> bool {
+        self.recorder.is_durable()
+    }
+
+    /// None if there is no room for them. `must_be_kept` says that the tape itself is large enough already.
+    pub fn output_of(self, bytes: Vec<u8>, must_be_kept: bool) -> Option<Output> {
+        const LEAST_KEPT_BYTES: usize = 512;
+        if bytes.len() <= if must_be_kept { LEAST_KEPT_BYTES } else { INLINE_BYTES } {
+            return Some(Output::Bytes(bytes));
+        }
+        (bytes.len() <= self.recorder.room_bytes()).then_some(())?;
+        Some(Output::Kept(self.recorder.keep(&self, PutKind::File, &bytes)?.to_string()))
+    }
+
+    /// None if the store had no room for it.
+    pub fn fetch(self, output: &Output) -> Option<Vec<u8>> {
+        match output {
+            Output::Bytes(bytes) => Some(bytes.clone()),
+            Output::Kept(id) => self.recorder.fetch(&self, id.parse().ok()?).ok().flatten().map(Into::into),
+        }
+    }
+}
+
+/// A library may hold the interpreter's lock as it writes, and count on that. But no cut can be taken without it.
+impl Host for Tape {
+    fn block<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        // SAFETY: the lock is given up only by a thread that has it, and is taken again before any Python is touched.
+        unsafe {
+            let thread = (ffi::PyGILState_Check() != 0 && self.recorder.awaits_cut()).then(|| ffi::PyEval_SaveThread());
+            let outcome = work();
+            thread.inspect(|thread| ffi::PyEval_RestoreThread(*thread));
+            outcome
+        }
+    }
+
+    /// So that it looks again.
+    fn is_interruptible(&self) -> bool {
+        true
+    }
+}
+
+/// # Safety
+/// A system call has been given this address, to fill with at least so much.
+pub unsafe fn fill(address: usize, bytes: &[u8]) {
+    if !bytes.is_empty() {
+        // SAFETY: the caller's promise.
+        unsafe { ptr::with_exposed_provenance_mut::<u8>(address).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) }
+    }
+}
