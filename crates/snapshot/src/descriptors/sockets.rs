@@ -5,7 +5,7 @@ use std::ffi::{OsStr, c_int};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -208,7 +208,8 @@ fn bind(socket: &OwnedFd, kind: SocketType, own: &Address, folder: &Path) -> io:
         Address::Path(_, None) => return Ok(bind_to_no_name(socket)?),
         Address::Path(path, Some(mode)) => {
             let path = folder.join(OsStr::from_bytes(path));
-            path.parent().map_or(Ok(()), fs::create_dir_all)?;
+            // The folder that it was in may have been what kept others from it.
+            path.parent().map_or(Ok(()), |folder| fs::DirBuilder::new().recursive(true).mode(0o700).create(folder))?;
             // The file is made with no more than this, so it is never open to others.
             rustix::fs::fchmod(socket, rustix::fs::Mode::from_bits_retain(*mode))?;
             file = Some((path, *mode));
