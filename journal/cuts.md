@@ -57,6 +57,9 @@ That alone took inference to 4.7 ms, and left the counter at 1.5. The kernel no 
 It restores after each of 60 cuts, in all three ways, and compares. Threads that race, allocate and start others are killed at random and restored from their own chain, and must hold every value that they had shown.
 One run with `UPWELL_KILLS=170` made 510 kills, and all were right.
 
+In the engine, an actor's two threads worked in one library while its workers were killed in a loop, and each reply had to continue the last. One run of 50 s each: SQLite in memory came through 34 kills, NumPy 30, JAX 22,
+PyTorch 9 and DuckDB 35. Sleeping threads and a loop came through 31 kills of nodes that came back with monotonic clocks up to two months apart. gRPC had no cuts, for its sockets, and died in its replay.
+
 ## Traps
 
 - **Closing a file gives up the process's POSIX locks on it,** whichever descriptor took them. An image's writer is another process, but a cut is not. If any file may be locked, the cut runs in a child
@@ -65,11 +68,12 @@ One run with `UPWELL_KILLS=170` made 510 kills, and all were right.
 - **A thread that has hardly run since the last cut** cannot be seen to be in its wait, and its `poll` failed with `EINTR`. Each thread's last wait is now remembered.
 - **A signal that came during the pause** was handled just before a wait was begun again, so the wait never noticed it. Such a wait now ends with `EINTR`, as it would have.
 - **`usleep` cannot go on,** since the return from a signal handler forgets what was left. It is begun again, and ended by the first cut after it has surely lasted long enough. To call `restart_syscall` inside the handler
-  would be exact, but `pthread_cancel` would then unwind through our frames. A `poll` with a timeout still sees `EINTR`.
+  would be exact, but `pthread_cancel` would then unwind through our frames. Under the net it is exact, as `poll` is, but `epoll_wait` [still sees `EINTR`](bugs/R511-cut-interrupts-a-poll.md).
 - **Locks name their owners by thread ID.** A thread that held a recursive mutex, as SQLite's does, could not release it once restored. A restore now looks for the exact form of a held lock, and renames an owner that was one of
   the process's threads. Data with that form and such an ID would be changed too, which takes ten particular words in a row. To keep the old ID in the C library instead would have sent `pthread_kill` and affinities to strangers.
 - **A thread may have read the clock and not yet slept.** On a machine that was started later it would sleep for days. Threads that were running are now stopped again, up to four times in the first 85 ms, and their deadlines moved.
 - **Only `smaps` has a mapping's advice,** and it walks every page table. It is read when a small anonymous mapping is new, since that is how libraries notice forks. Other advice is taken to be as it was.
+- **A library that has lost its file is read whole in each cut,** as the engine's own 19 MB are once it has been upgraded under an actor. Not measured, and not mended.
 
 ## Sockets
 

@@ -1,4 +1,5 @@
-//! Keeps a wait as long as it was meant to be, though its deadline was worked out from a reading that was replayed.
+//! Keeps a wait as long as it was meant to be, though its deadline was worked out from a reading that was replayed,
+//! and though a cut interrupts it.
 
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 
@@ -37,4 +38,32 @@ pub fn corrected(call: &Syscall, thread: &Thread) -> Option<(usize, Times)> {
     let corrected = [seconds.saturating_add(total_ns.div_euclid(NS_PER_S)), total_ns.rem_euclid(NS_PER_S)];
     times[at..][..2].copy_from_slice(&corrected.max([0, 1]));
     Some((argument, times))
+}
+
+/// The same wait, in a form for which the kernel writes down the time that is left.
+pub struct Countdown {
+    pub number: i64,
+    pub length: Times,
+    /// The argument that is to point to that.
+    pub argument: usize,
+    /// Whether the next is to point there too, or else be null.
+    pub is_next_the_same: bool,
+}
+
+/// `None` if it has such a form already, or there is none.
+pub fn countdown(call: &Syscall) -> Option<Countdown> {
+    let sleep = |argument: usize| {
+        let [seconds, ns] = read_words::<2>(call.arguments[argument])?.map(|it| it as i64);
+        Some(Countdown { number: call.number, length: [seconds, ns, 0, 0], argument, is_next_the_same: true })
+    };
+    match (call.number, call.arguments) {
+        (SYS_poll, [_, _, timeout_ms, ..]) if timeout_ms as c_int > 0 => {
+            let ns = i64::from(timeout_ms as c_int) * 1_000_000;
+            let length = [ns / NS_PER_S, ns % NS_PER_S, 0, 0];
+            Some(Countdown { number: SYS_ppoll, length, argument: 2, is_next_the_same: false })
+        }
+        (SYS_nanosleep, [_, 0, ..]) => sleep(0),
+        (SYS_clock_nanosleep, [_, flags, _, 0, ..]) if flags as c_int == 0 => sleep(2),
+        _ => None,
+    }
 }

@@ -43,8 +43,8 @@ pub struct Frame {
     pub number: i64,
     pub result: i64,
     pub deadline: Times,
-    /// Which register points to that, and what it had before.
-    pub replaced: Option<(usize, i64)>,
+    /// Which registers have been changed for that, and what they had before.
+    pub replaced: [Option<(usize, i64)>; 2],
 }
 
 /// A call that lies outside the engine's code, and so is caught. By this a stub gets back into the handler.

@@ -95,7 +95,7 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
         threads::handle_rest(thread, stack);
         duties |= WAKE;
     }
-    if deadlines::corrected(call, thread).is_some() {
+    if deadlines::corrected(call, thread).is_some() || deadlines::countdown(call).is_some() {
         duties |= CORRECT;
     }
     Outcome::Stub(stubs::for_call(), duties)
@@ -165,20 +165,28 @@ fn handle_unknown(call: &Syscall, effect: Effect, thread: &Thread) -> Duties {
 
 /// The stub is about to make the call.
 fn correct(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
-    frame.replaced = deadlines::corrected(&call, Thread::current()).map(|(argument, deadline)| {
+    let place = frame.deadline.as_ptr().expose_provenance() as i64;
+    let mut replace = |argument: usize, value: i64| {
         let register = ARGUMENTS[argument] as usize;
+        Some((register, std::mem::replace(&mut context.uc_mcontext.gregs[register], value)))
+    };
+    frame.replaced = if let Some((argument, deadline)) = deadlines::corrected(&call, Thread::current()) {
         frame.deadline = deadline;
-        let place = frame.deadline.as_ptr().expose_provenance() as i64;
-        (register, std::mem::replace(&mut context.uc_mcontext.gregs[register], place))
-    });
+        [replace(argument, place), None]
+    } else if let Some(wait) = deadlines::countdown(&call) {
+        (frame.number, frame.deadline) = (wait.number, wait.length);
+        [replace(wait.argument, place), replace(wait.argument + 1, if wait.is_next_the_same { place } else { 0 })]
+    } else {
+        [None; 2]
+    };
 }
 
 /// The call has returned to its stub.
 fn finish(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
-    if frame.duties & CORRECT != 0
-        && let Some((register, value)) = frame.replaced
-    {
-        context.uc_mcontext.gregs[register] = value;
+    if frame.duties & CORRECT != 0 {
+        for (register, value) in frame.replaced.into_iter().flatten() {
+            context.uc_mcontext.gregs[register] = value;
+        }
     }
     if frame.duties & WAKE != 0 && frame.result != -libc::EINTR as i64 {
         threads::handle_wake(Thread::current(), std::ptr::from_mut(frame).addr());
