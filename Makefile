@@ -64,6 +64,7 @@ test-pythons: python-tools
 test-python-%:
 	build/pythons/$*/bin/python -m pytest -ra --numprocesses $(shell echo $$(( ($(CORES) + 2) / 3 ))) \
 		--dist worksteal -m "not alone" tests/recovery tests/test_bytecode.py tests/test_pythons.py
+	build/pythons/$*/bin/python -m pytest -ra tests/test_bugs.py -k K357
 
 RECOVERY_PACKAGES := aiohttp "gymnasium[mujoco]" httpx matplotlib pandas psutil pytest pytest-timeout pytest-xdist \
 	requests scikit-learn

@@ -54,7 +54,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 
 **Running it.** [Keys and addresses](cluster-keys-and-addresses.md) · [`upwell up`](local-cluster.md) ·
 [Slurm, Kubernetes and wheels](deployment.md) · [node logs, spot machines and jobs' progress](operating.md) ·
-[what a panic costs](panics.md) · [pinning the formats](formats.md)
+[what a panic costs](panics.md) · [pinning the formats](formats.md) · [opening what a release has stored](upgrades.md)
 
 **How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) ·
 [failures that came and went](failures-that-came-and-went.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)
@@ -226,7 +226,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K291](bugs/K291-image-forgets-affinity.md): an image lost its actor's affinity, niceness, scheduling policy and group.
 - [K310](bugs/K310-second-death-removed-a-segment.md): an actor's second death removed its segment of shared memory.
 - [K311](bugs/K311-librarys-descriptor-stopped-pickles.md): a library's descriptor and a small number in a cleanup stopped an actor's pickles.
-- [K357](bugs/K357-pickle-of-a-thread-crashes-python.md): on Python 3.10, saving a thread's frame can crash the interpreter. **Still open, in whole or in part.**
+- [K357](bugs/K357-pickle-of-a-thread-crashes-python.md): on Python 3.10, saving a thread's frame could crash the interpreter.
 - [K370](bugs/K370-restore-overwrote-anothers-segment.md): a restore overwrote somebody else's segment of shared memory.
 - [K371](bugs/K371-segment-outlives-its-actor.md): a segment of shared memory outlives the actor that made it.
 - [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor.

@@ -1,5 +1,7 @@
 # Pinning the formats
 
+This is how it was before the first release. [Since then formats only grow](upgrades.md).
+
 **The problem.** The encoding has no tags, so two versions can only refuse each other, by `FORMAT_VERSION`. That number had been 1
 since the first commit, through dozens of changes to the encoding, since raising it depended on somebody remembering. A node that
 was started on an older folder could not tell it from a damaged one, and `upwell up` waited without a word.

@@ -3,8 +3,12 @@
 **How it showed.** The look for a line to resume at (`_worker/overlap/frames.py`) was run on the standard library's functions. On Python 3.10.13 it ended in a segmentation fault in one file, at `MimeTypes.readfp`.
 It did not on 3.11, 3.12 or 3.13.
 
-**Found by** an author of other fixes, while fixing K6. It is older than that fix.
+**Found by** that run, while K6 was being fixed. It is older than that fix.
 
-**Cause.** The crash is in the assignment to `f_lineno`, by which the interpreter is asked whether it can jump there. Why has not been traced.
+**Cause.** Before a jump, 3.10 works out which blocks each instruction is in. It does not see that `break` pops its `for`, so all that follows one counts as inside that loop.
+If an outer `while` leads from there back to the function's first instruction, a jump from that pops an iterator off an empty stack.
 
-**Still open.** `checkpoints/pickle_of_a_thread_crashes_python.py` has a function at which the look crashes on 3.10. The whole program has been run only on 3.11, where it is right. No fix has been tried.
+**Fix.** On 3.10, a function that begins with a loop, and has a `for` that can be left by a jump, is not resumed. Its actor has images or replays instead.
+Of 1,473 functions with a `for` in part of the standard library, that rules out two, and the look no longer crashes on any.
+
+**Test.** `checkpoints/pickle_of_a_thread_crashes_python.py`, on 3.10. `make test-pythons` runs it there.

@@ -24,3 +24,22 @@ From 3.12 on, that test still failed for `datetime` and `sqlite3`, and `tests/re
 
 A warning that SQLite's module gives for a statement to a file, such as that of a default adapter, still names our line.
 Python 3.14 was not tried.
+
+## conda-forge's 3.10 and 3.14
+
+Later the tests of recovery were run on these, which `make test-pythons` now does. Its builds are made for an old C library.
+
+| Where | What | Cause and fix |
+|---|---|---|
+| Both | No image was taken, and an actor that had read a file died in its replay | There is no `os.memfd_create`. The binding has its own, and the linter bans the other |
+| 3.13, 3.14 | A pickled actor lost `lib.x = v` in silence, after an import in its method | Only `LOAD_FAST` was known, and these have a family of such instructions. An alias, `+=` and a closure were missed on every version |
+| 3.14 | An actor with a `ThreadPoolExecutor` never had a pickle | A pool's threads have other arguments there |
+| 3.14 | `itertools.count` could not be sent or checkpointed | Python no longer pickles it. We do |
+| 3.10 | A categorical column could not be unpickled, wherever it was sent | That Python has pandas 2, which loads no state without its attributes. We had left out the empty ones |
+| 3.10 | [K357](K357-pickle-of-a-thread-crashes-python.md) | |
+| Mixed | A driver of another minor version crashed the workers | Nodes have their version as a label, and in their folders. A driver, a new node and a folder are checked against it |
+
+A folder of the first release has no such record, so it takes the version of the first Python that opens it.
+
+We first took a failure of `test_an_interrupt_leaves_no_lock_held` on 3.14 for ours. Without Upwell, that Python leaves 51 of its 100 locks held, so the test is skipped there.
+`test_each_call_of_a_polling_coroutine_takes_effect_once[True-pickle]` failed there once, under a load of 100, with a replay that went another way. It passed when run alone, and the cause is not known.

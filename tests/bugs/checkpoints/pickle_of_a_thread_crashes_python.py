@@ -1,5 +1,4 @@
-# Bug K357: open, now and then.
-# Symptom: ", expected "
+# Bug K357: fixed.
 """On Python 3.10 alone, an actor that has pickles has a thread that waits in a function of this shape. A checkpoint
 crashes its worker. It should keep its process."""
 
