@@ -3,6 +3,7 @@
 //! A step's inputs stay in its worker until it makes an *output*: a submission, an item, an actor's reply. They then go
 //! into the log just ahead of that. So a task that only computes its result logs none.
 
+mod burst;
 mod contents;
 mod pace;
 mod recorder;

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// So many readings at one place are always true.
 const TRUE_READS: u32 = 16;
+/// The same for native code. All of C++ reads its clocks at one place.
+pub const TRUE_NATIVE_READS: u32 = 1 << 16;
 const TICK_NS: i64 = 250_000;
 
 /// Of one clock at one place in the code. It follows from the record alone.
@@ -21,11 +23,11 @@ pub struct Pace {
 
 impl Pace {
     pub fn may_estimate(&self) -> bool {
-        self.has_read(TRUE_READS)
+        self.reads >= TRUE_READS
     }
 
-    pub fn has_read(&self, count: u32) -> bool {
-        self.reads >= count
+    pub fn may_estimate_native(&self) -> bool {
+        self.reads >= TRUE_NATIVE_READS
     }
 
     /// Whether the next estimate would do for this time.

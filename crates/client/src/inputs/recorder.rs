@@ -12,6 +12,7 @@ use upwell_protocol::{ObjectId, TaskId, codec};
 use upwell_session::{Confirmation, Context, Made, Urgency};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::burst::Burst;
 use super::tape::{Key, Site, Tape};
 use super::timeline::{Anchor, Clock};
 use super::track::Track;
@@ -227,8 +228,11 @@ impl<'a> Recorder<'a> {
     /// For one that native code has read as `now_ns`. See [`Tape::read_clock`] for the last argument.
     pub fn read_native_clock(self, site: Site, now_ns: i64, is_in_a_row: bool) -> i64 {
         LATEST_READER.store(0, Relaxed);
-        if OWN_TAPE.try_with(|_| ()).is_err() {
-            return now_ns; // The thread is ending.
+        // A library may read a clock as its thread ends, when that has gone.
+        if let Some(time_ns) =
+            Burst::add(site, now_ns, is_in_a_row).or_else(|| OWN_TAPE.try_with(|_| ()).err().and(Some(now_ns)))
+        {
+            return time_ns;
         }
         self.with_tape(site, |tape, key| tape.read_native_clock(key, now_ns, is_in_a_row)).unwrap_or(now_ns)
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Map, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::burst::{Burst, Readings};
 use super::pace::Pace;
 use super::timeline::{Anchor, Clock};
 use super::track::{Bookmark, Track};
@@ -40,8 +41,6 @@ const SAVES: Key = (0, Site(2));
 /// The branch of all that native code reads from clocks. An allocator reads them as it pleases, so what is left of these
 /// tracks says nothing about how far a replay has come.
 const NATIVE: u64 = u64::MAX;
-/// So many of a step's native readings at one place are always true. All of C++ reads its clocks at the same place.
-const TRUE_NATIVE_READS: u32 = 1 << 16;
 
 #[derive(Serialize, Deserialize)]
 pub struct Chunk {
@@ -64,6 +63,7 @@ pub struct Tape {
     /// What the wall clock and the monotonic one last showed in the replay, and when.
     shown: [Option<(i64, Instant)>; 2],
     paces: Map<Key, Pace>,
+    bursts: Map<Key, Burst>,
     pub has_gap: bool,
     /// Its past comes from its node's log, whose end may have reached no other machine yet.
     pub may_be_unsaved: bool,
@@ -76,6 +76,11 @@ pub struct Cursor {
     paces: Vec<(Key, Pace)>,
     anchor: Anchor,
     has_gap: bool,
+}
+
+/// The track that says which of a clock's readings were estimated.
+fn estimates_of((branch, site): Key) -> Key {
+    (branch, Site(!site.0))
 }
 
 /// An earlier attempt got as far as this.
@@ -96,6 +101,7 @@ impl From<Cursor> for Tape {
 
 impl Tape {
     pub fn cursor(&mut self) -> Cursor {
+        self.close_bursts();
         let tracks = self.tracks.iter_mut().map(|(key, track)| (*key, track.bookmark())).collect();
         let paces = self.paces.iter().map(|(key, pace)| (*key, *pace)).collect();
         Cursor { tracks, paces, anchor: Anchor::now(), has_gap: self.has_gap }
@@ -201,12 +207,34 @@ impl Tape {
     /// As [`Tape::read_clock`], for one that native code has read as `now_ns`.
     pub fn read_native_clock(&mut self, (branch, site): Key, now_ns: i64, is_in_a_row: bool) -> i64 {
         let key = (NATIVE, Site(site.0 ^ branch));
-        self.read_paced(key, now_ns, |pace| pace.has_read(TRUE_NATIVE_READS), is_in_a_row).0
+        self.bursts.remove(&key).into_iter().for_each(|burst| self.close_burst(key, burst));
+        let (time_ns, is_replayed) = self.read_paced(key, now_ns, Pace::may_estimate_native, is_in_a_row);
+        if is_in_a_row && !is_replayed {
+            self.bursts.insert(key, Burst::open(site, self.paces[&key]));
+        }
+        time_ns
+    }
+
+    fn close_bursts(&mut self) {
+        std::mem::take(&mut self.bursts).into_iter().for_each(|(key, burst)| self.close_burst(key, burst));
+    }
+
+    fn close_burst(&mut self, key: Key, burst: Burst) {
+        let Readings { true_ns, pace: last_pace, .. } = burst.close();
+        let mut pace = self.paces.insert(key, last_pace).unwrap_or_default();
+        for (time_ns, estimates) in true_ns {
+            let flags = pace.may_estimate_native().then_some(false).into_iter().chain((0..estimates).map(|_| true));
+            if pace.may_estimate_native() || estimates > 0 {
+                self.record(estimates_of(key), |track| flags.for_each(|flag| track.record_flag(flag)));
+            }
+            self.record(key, |track| track.record_number(time_ns));
+            pace.correct(time_ns);
+        }
     }
 
     /// Also says whether the reading is an earlier attempt's.
     fn read_paced(&mut self, key: Key, now_ns: i64, may_estimate: fn(&Pace) -> bool, is_in_a_row: bool) -> (i64, bool) {
-        let (mut pace, estimates) = (self.paces.get(&key).copied().unwrap_or_default(), (key.0, Site(!key.1.0)));
+        let (mut pace, estimates) = (self.paces.get(&key).copied().unwrap_or_default(), estimates_of(key));
         let was_estimated = may_estimate(&pace).then(|| self.recall(estimates, Track::recall_flag)).flatten();
         let is_estimated = was_estimated.unwrap_or(may_estimate(&pace) && is_in_a_row && pace.is_near(now_ns));
         if may_estimate(&pace) && was_estimated.is_none() {
@@ -245,6 +273,7 @@ impl Tape {
 
     /// What is to be logged. Each piece decodes without those that follow it.
     pub fn take_pieces(&mut self) -> Vec<Bytes> {
+        self.close_bursts();
         let (mut pieces, mut piece) = (Vec::new(), Vec::new());
         for key in self.changed.drain(..) {
             let (start, fresh) = self.tracks.get_mut(&key).expect("it has changed").take_fresh();
@@ -302,6 +331,27 @@ mod tests {
         assert!(log.concat().len() < times.len() / 2);
         let mut second = replay_of(&log);
         assert!(times.iter().all(|time| read(&mut second, HERE) == *time));
+    }
+
+    #[test]
+    fn native_readings_are_replayed_in_order_whether_or_not_a_burst_took_them() {
+        let read = |tape: &mut Tape, now_ns| {
+            Burst::add(HERE.1, now_ns, true).unwrap_or_else(|| tape.read_native_clock(HERE, now_ns, true))
+        };
+        let (mut first, mut log, mut times) = (Tape::default(), Vec::new(), Vec::new());
+        for round in 0..10 {
+            times.extend((0..10_000).map(|index| read(&mut first, (round * 10_000 + index) * 70)));
+            log.extend(first.take_pieces());
+        }
+        assert!(
+            times
+                .iter()
+                .zip(0..super::super::pace::TRUE_NATIVE_READS)
+                .all(|(time_ns, index)| *time_ns == i64::from(index) * 70)
+        );
+        assert!(times.is_sorted() && times[99_999] < 99_999 * 70, "the last ones are estimates");
+        let mut second = replay_of(&log);
+        assert!(!second.has_unread() && times.iter().all(|time_ns| read(&mut second, 0) == *time_ns));
     }
 
     #[test]
