@@ -23,9 +23,12 @@ pub fn run<T>(context: &libc::ucontext_t, work: impl FnOnce() -> T) -> Option<T>
             // SAFETY: it reads only that.
             unsafe { call(libc::SYS_sigaltstack, [address(&none)]) };
         }
-        signals::change_mask(libc::SIG_UNBLOCK, STOP_SIGNAL);
-        outcome = work.take().map(|work| Thread::current().exempt(work));
-        signals::change_mask(libc::SIG_BLOCK, STOP_SIGNAL);
+        // SIGSYS is blocked, so the return from a stop must not be caught.
+        Thread::current().exempt(|| {
+            signals::change_mask(libc::SIG_UNBLOCK, STOP_SIGNAL);
+            outcome = work.take().map(|work| work());
+            signals::change_mask(libc::SIG_BLOCK, STOP_SIGNAL);
+        });
     };
     // SAFETY: no other thread has the stack until it is given back.
     unsafe { switch(&mut (&mut on_stack as &mut dyn FnMut()), stack + STACK_BYTES) };
