@@ -122,8 +122,9 @@ impl Worker<'_> {
     pub fn await_saved_order(self, has_interpreter: bool) {
         let Ok(mut state) = self.0.author.exchange.lock() else { return };
         let orders = Some(state.pool.orders);
+        let is_needless = !self.0.author.saves || state.session.program_for(self.0.author.contexts.get()).runs_ahead;
         // A gate would hold the request for a cut, which needs the interpreter.
-        if !self.0.author.saves || state.pool.saved_orders >= orders || (has_interpreter && state.session.is_gated()) {
+        if is_needless || state.pool.saved_orders >= orders || (has_interpreter && state.session.is_gated()) {
             return;
         }
         let saved = Want::Heard(upwell_session::Want::Mirrored(state.session.ask_for_save()));

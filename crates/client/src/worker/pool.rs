@@ -38,6 +38,9 @@ impl Pool {
     /// The worker is about to take this order.
     pub fn handle_order(&mut self, order: &Order) {
         self.orders += 1;
+        if matches!(order, Order::Farewell) {
+            self.saved_orders = Some(self.orders); // Its node will answer no more, and its libraries have files to finish.
+        }
         if !order.is_task() {
             self.vigil.handle_order(order);
         }
