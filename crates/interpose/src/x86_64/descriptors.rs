@@ -5,6 +5,7 @@
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 
 use std::ffi::c_int;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
 
 use libc::*;
@@ -97,10 +98,7 @@ pub fn judge(call: &Syscall, before_change: impl Fn()) -> Verdict {
             mark(first, Unknown);
             accounted_if(is_unnoticed)
         }
-        SYS_close_range => {
-            (first as u32 as usize..=(second as u32 as usize).min(MAX_DESCRIPTORS)).for_each(|it| mark(it, Unknown));
-            Verdict::Unknown
-        }
+        SYS_close_range => accounted_if(range_of(call).all(closes_unnoticed)),
         SYS_epoll_ctl if !is_known(third) && second as c_int != EPOLL_CTL_DEL => {
             mark(first, Unknown);
             Verdict::Unknown
@@ -133,6 +131,15 @@ pub fn judge(call: &Syscall, before_change: impl Fn()) -> Verdict {
         }
         _ => Verdict::Unknown,
     }
+}
+
+fn range_of(call: &Syscall) -> RangeInclusive<usize> {
+    call.arguments[0] as u32 as usize..=(call.arguments[1] as u32 as usize).min(MAX_DESCRIPTORS)
+}
+
+/// For `close_range`, once it has been judged.
+pub fn forget_range(call: &Syscall) {
+    range_of(call).for_each(|descriptor| mark(descriptor, Unknown));
 }
 
 fn kind_at(call: &Syscall, folder: usize, path: usize) -> Kind {

@@ -108,9 +108,6 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
         return Ok(0);
     }
     let ask = || {
-        if call.number == libc::SYS_close_range {
-            descriptors::judge(call, || {}); // The rewriter may close some of them itself.
-        }
         let (mut rewritten, mut buffer) = (*call, [0; REWRITTEN_PATH_BYTES]);
         REWRITER.get().inspect(|rewrite| rewrite(&mut rewritten, &mut buffer));
         let (is_rewritten, call) = (rewritten.arguments != call.arguments, &rewritten);
@@ -144,7 +141,11 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
         }
         Ok(duties | if listener.is_some() { OBSERVE } else { 0 })
     };
-    side_stack::run(context, ask).unwrap_or(Err(-libc::ENOMEM as i64))
+    let outcome = side_stack::run(context, ask).unwrap_or(Err(-libc::ENOMEM as i64));
+    if call.number == libc::SYS_close_range {
+        descriptors::forget_range(call); // With those that the rewriter has closed itself.
+    }
+    outcome
 }
 
 fn handle_unknown(call: &Syscall, effect: Effect, thread: &Thread) -> Duties {
