@@ -158,10 +158,10 @@ def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed
         return int((tmp_path / "size").read_text())
 
     placed = Simulator.options(checkpoint="snapshot", **on_node(node := testbed.cluster.other_node()["id"], soft=True))
-    replies = {placed.remote(tmp_path): [] for _ in range(3)}
-    sizes = {sibling: until(lambda sibling=sibling: base_bytes(sibling)) for sibling in replies}
-    first = max(sizes, key=sizes.get)
-    whole_bytes = sizes.pop(first)
+    replies = {(first := placed.remote(tmp_path)): []}
+    whole_bytes = until(lambda: base_bytes(first))
+    replies |= {placed.remote(tmp_path): [] for _ in range(2)}
+    sizes = {sibling: until(lambda sibling=sibling: base_bytes(sibling)) for sibling in list(replies)[1:]}
     assert all(size < whole_bytes / 5 for size in sizes.values())
     upwell.kill(first)
     testbed.kill_node(node)
