@@ -55,3 +55,22 @@ impl References {
         Some(id)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use upwell_protocol::{CallerId, Epoch, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn siblings_wait_for_the_first_and_one_takes_its_place_if_it_makes_nothing() {
+        let (mut references, tables) = (References::default(), Tables::new(ShardId(1), ShardId(1)));
+        let own = |position| TaskId { caller: CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, position };
+        let mut find = |now: Time, kind: u8, worker: u64| {
+            references.find(now, (&tables, &Drafts::default()), Digest([kind; 16]), (own(worker), SessionId(worker)))
+        };
+        assert_eq!([find(Time(0), 1, 1), find(Time(0), 1, 2), find(Time(0), 2, 3)], [Some(own(1)), None, Some(own(3))]);
+        let later = Time(0) + MAKING_PATIENCE;
+        assert_eq!([find(later, 1, 2), find(later, 1, 4)], [Some(own(2)), None]);
+    }
+}
