@@ -25,3 +25,4 @@ Five siblings after 100 calls each, before images carried the engine. One run, b
 
 **What is left.** A counter's later images are about 1.1 MB, since they have whole pages, where a new base against the reference would be 0.05 and take a quarter longer. For the simulator the two are the
 same size, so nothing was changed. An actor with locked files has no reference, since the process waits for its writer. Two nodes' templates have different addresses, so each node has its own.
+A worker keeps the reference of its last chain, so that its next task need not make one. That object stays until the worker ends or needs another.
