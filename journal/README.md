@@ -285,6 +285,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O422](bugs/O422-stop-misses-a-chain.md): `upwell stop` never caught a chain of brief tasks.
 - [O423](bugs/O423-private-node-skips-hooks.md): a private node did not wait for `__ray_shutdown__` and `__del__`.
 - [O424](bugs/O424-misread-surroundings.md): a node or a script misread what it had been given.
+- [O425](bugs/O425-hook-meets-the-old-server.md): a restoring hook meets the server that its actor had started. **Still open, in whole or in part.**
 - [O295](bugs/O295-slurm-node-killed-as-it-starts.md): under Slurm, a node that was killed as it started was not started again.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
