@@ -22,4 +22,4 @@ A connection on which nothing was said has a mark too, or every probe for a serv
 **What failed.** To take a differing call of such a retry as a new one cured [R10](bugs/R10-retry-given-fatal-input.md), and made a task pay two amounts and report one (`fresh_inputs_disagree_with_calls.py`). An error is better than that, so it was taken out.
 Markers stay for the same reason: without them, programs that are exact today would repeat a row.
 
-**Cost.** One more save for a request that changes something and follows no new input. Not timed. Seven tests that killed a worker beside a running child, an open stream or a fatal input now expect the warning.
+**Cost.** One more save for a request that changes something and follows no new input. Not timed. Five tests that killed a worker beside a running child, an open stream or a fatal input now expect the warning.
