@@ -1,7 +1,6 @@
-# Bug F12: open.
-# Symptom: "orders: got [0, 1, 2, 3, 4, 0, 1, 2, 3, 4], expected"
+# Bug F12: fixed.
 """A task sends a robot five orders over a bare socket, whose answers a second thread reads. It closes that, and then
-loses its node. Its replay sends them again. Right: the robot gets each once."""
+loses its node. Its replay sent them again. Right: the robot gets each once."""
 
 from harness import *
 from _tools import *

@@ -1,0 +1,42 @@
+# Bug F12: open, now and then.
+# Symptom: "orders: got [0, 1, 2, 3, 4, 0, 1, 2, 3, 4], expected"
+"""A task sends a robot five orders over a bare socket, whose answers a second thread reads. It closes that, and
+loses its node before any call. Its replay sends them again. Right: the robot gets each once."""
+
+from harness import *
+from _tools import *
+
+import socket
+import socketserver
+import threading
+
+
+@ray.remote
+def control(address):
+    with socket.create_connection(address) as connection, connection.makefile() as replies:
+        for number in range(5):
+            connection.sendall(b"%d\n" % number)
+            (reader := threading.Thread(target=replies.readline)).start()
+            reader.join()
+    time.sleep(3)
+
+
+def main():
+    class Robot(socketserver.StreamRequestHandler):
+        def handle(self):
+            for line in self.rfile:
+                orders.append(int(line))
+                self.wfile.write(b"done\n")
+
+    start()
+    orders, server = [], socketserver.ThreadingTCPServer(("127.0.0.1", 0), Robot)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    task = control.remote(server.server_address)
+    node = node_of("tasks", "control")
+    assert until(lambda: len(orders) == 5)
+    time.sleep(0.5)
+    kill(node)
+    return differs("orders", outcome(task) or orders, [*range(5)])
+
+
+run(main)
