@@ -1,6 +1,7 @@
 """A way to kill a task or a call at a chosen line. Workers import this too, so only the driver's side uses the
 harness."""
 
+import contextlib
 import os
 import time
 from pathlib import Path
@@ -16,11 +17,11 @@ class Pause:
         self.reached, self.over = f"{folder}/pause-reached", f"{folder}/pause-over"
 
     def __call__(self):
-        with upwell.unrecorded():
-            if not os.path.lexists(self.reached):
-                os.symlink(str(os.getpid()), self.reached)
-                while not os.path.lexists(self.over):
-                    time.sleep(0.02)
+        # One call both looks and marks, since a process may be restored from a cut between any two.
+        with upwell.unrecorded(), contextlib.suppress(FileExistsError):
+            os.symlink(str(os.getpid()), self.reached)
+            while not os.path.lexists(self.over):
+                time.sleep(0.02)
 
     def wait(self):
         """The worker that is waiting."""

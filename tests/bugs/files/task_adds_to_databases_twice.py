@@ -1,7 +1,7 @@
 # Bug F13: open.
 # Symptom: "rows: got"
-"""Tasks add rows by DuckDB and by LMDB, and their workers die. Those libraries use threads and maps, which no tape can
-follow, so a replay meets its own rows. Right: each is there once."""
+"""Tasks add rows by DuckDB and by LMDB, and their workers die. LMDB maps its file, which no tape can follow, so its
+replay meets its own rows. Right: each is there once."""
 
 from harness import *
 from _tools import *

@@ -1,5 +1,4 @@
-# Bug F355: open.
-# Symptom: "PermissionError"
+# Bug F355: fixed.
 """An actor that can have no checkpoint opens its log and then gives up root. After its worker's death its writes
 raise. They should not."""
 

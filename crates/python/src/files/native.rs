@@ -105,7 +105,7 @@ fn stop_logging(step: Option<TaskId>) {
 fn logging_tape() -> Option<Tape> {
     let tape = Tape::of_this_thread()?;
     if with_step(tape, |step| step.reader) != Some(process::id()) {
-        let is_unlogged = tape.as_branch(UNLOGGED, || tape.recall(Site(UNLOGGED))).is_some();
+        let is_unlogged = tape.as_branch(UNLOGGED, || tape.recall(Site(UNLOGGED))).flatten().is_some();
         let mut state = state();
         if state.steps.len() >= MAX_STEPS {
             state.steps.pop_first();
@@ -164,7 +164,9 @@ pub fn handle_path(call: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> 
         if is_change && HAS_STEPS.load(Relaxed) {
             // What it writes may come of what earlier calls were given by the tape.
             upwell_interpose::note(call);
-            suspend();
+            let tapes: Vec<_> = state().steps.values().filter(|it| !it.is_unlogged).map(|it| it.tape).collect();
+            // A replay that still has changes ahead met no such call at this point the first time.
+            tapes.into_iter().filter(|tape| tape.is_past_changes()).for_each(|tape| stop_logging(Some(tape.step)));
         } else if !matches!(kind, ByPath::Ask { .. }) && (is_logged_kind || !calls::only_looks(call)) {
             paths.iter().for_each(|path| note_unlogged_use(path));
             // A folder or a link is made again, and for the same reasons only if those are saved.

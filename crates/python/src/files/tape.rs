@@ -32,14 +32,19 @@ impl Tape {
         (self.step, self.branch.id) == (other.step, other.branch.id)
     }
 
-    /// Does `work` as another branch of the step, from any thread.
-    pub fn as_branch<T>(self, id: u64, work: impl FnOnce() -> T) -> T {
+    /// Does `work` as another branch of the step, from any thread. None if the step has ended.
+    pub fn as_branch<T>(self, id: u64, work: impl FnOnce() -> T) -> Option<T> {
         let outer = self.recorder.enter(Some((self.step, Branch { id, shares_work: false })));
         let was_paused = Recorder::set_paused(false);
-        let outcome = work();
+        let outcome = self.recorder.reader().filter(|(step, _)| *step == self.step).map(|_| work());
         Recorder::set_paused(was_paused);
         self.recorder.enter(outer);
         outcome
+    }
+
+    /// Whether the step is running, and has got past all that earlier attempts may have changed. For any thread.
+    pub fn is_past_changes(self) -> bool {
+        self.as_branch(self.branch.id, || !self.recorder.has_changes_ahead()).unwrap_or(false)
     }
 
     pub fn recall(self, site: Site) -> Option<Entry> {

@@ -246,6 +246,8 @@ class _Restore:
     def _is_lost(self, path: str, entry: FileEntry, *, is_absent: bool) -> bool:
         """If not, it has been removed or replaced since, by the job or by another, and so it stays."""
         folder = os.path.dirname(path)
+        if disks.is_debugging():  # With a private view of the disks, it is given what it would otherwise miss.
+            return is_absent and not disks.is_guarded and not segments.is_segment(path)
         if folder in self._made or disks.is_lost(path, disks.disk_among(self._saved.mounts, path)):
             return True
         if entry.is_mapped:

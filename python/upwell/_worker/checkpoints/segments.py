@@ -18,7 +18,7 @@ from typing import Any
 from upwell._native import memory_file
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import owned
+from upwell._worker.inputs import disks, owned
 
 _FOLDER = os.path.realpath("/dev/shm")
 _TRACKER_WAIT_S = 1
@@ -45,7 +45,7 @@ def _note_creations(module: Any) -> None:
             return real(_name_of(owned.find(_path_of(path))), flags, mode)
         with unrecorded():
             file, job = _path_of(path), owned.job_name()
-            if owned.is_marked(file, job) and not owned.has(file):  # By an attempt that has died.
+            if owned.is_marked(file, job) and not owned.has(file) and not disks.is_debugging():  # By a dead attempt.
                 os.remove(file)
             descriptor = real(path, flags, mode)
             owned.mark(file, job)
@@ -109,7 +109,7 @@ def end_tracker(pid: int, began: bytes) -> None:
     """That of the job's last worker. Until it has ended, a segment that is there may be about to go."""
     with unrecorded(), contextlib.suppress(OSError):
         deadline = time.monotonic() + _TRACKER_WAIT_S
-        while not is_trial and _beginning_of(pid) == began:
+        while not is_trial and not disks.is_debugging() and _beginning_of(pid) == began:
             if time.monotonic() > deadline:
                 with open(f"/proc/{pid}/cmdline", "rb") as command:
                     if b"multiprocessing.resource_tracker" not in command.read():

@@ -129,7 +129,12 @@ def is_lost(path: str, disk: Disk) -> bool:
     present = disk_of(path)
     is_elsewhere = len(disk) > 1 and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
     # `upwell replay` shows what the failed run saw, whatever disks it has.
-    return "UPWELL_REPLAY" not in os.environ and (disk[:1] != present[:1] or is_elsewhere)
+    return not is_debugging() and (disk[:1] != present[:1] or is_elsewhere)
+
+
+def is_debugging() -> bool:
+    """This is `upwell replay`, and the job itself may be alive."""
+    return "UPWELL_REPLAY" in os.environ
 
 
 def remade() -> dict[str, str]:

@@ -136,7 +136,7 @@ def note_birth(path: str, token: int, *, is_logged: bool) -> None:
         record(site_of("birth", token), born_ns)
         return
     past, is_gone = recall(site_of("birth", token)), not disks.exists(path) and not disks.is_remade(path)
-    if past and is_gone and "UPWELL_REPLAY" not in os.environ and disks.is_emptied(folder, past[0]):
+    if past and is_gone and not disks.is_debugging() and disks.is_emptied(folder, past[0]):
         note_rebuilt(path)
 
 

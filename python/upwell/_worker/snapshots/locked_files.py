@@ -29,6 +29,7 @@ from upwell._native import Noise, birth_ns, claim_file, has_only_changes_of, kee
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import disks, handles, maps, native_reads, outside, owned
+from upwell._worker.inputs.disks import is_debugging
 
 if TYPE_CHECKING:
     from upwell._worker.actors import HostedActor
@@ -408,10 +409,6 @@ def _begin_again(path: str, beginning: _Beginning) -> None:
             ):
                 put_back(part, opened.fileno(), saved or b"")
         remove(with_journals([path]) - contents.keys())
-
-
-def is_debugging() -> bool:
-    return "UPWELL_REPLAY" in os.environ
 
 
 @contextlib.contextmanager

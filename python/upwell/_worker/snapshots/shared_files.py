@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from upwell._native import birth_ns, claim_file, has_only_changes_of, take_brief_locks
 from upwell._process import process, thread
+from upwell._worker.inputs.disks import is_debugging
 from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, File, Identity, Lock, LockedFiles
 
@@ -66,7 +67,7 @@ class SharedFiles:
     def before_snapshot(self) -> list[int]:
         actor, self._groups = process.actor, []
         lent = {*self._locked.released, *self._locked.lent} if actor and thread.run and not actor.is_replying else set()
-        if actor and actor.background is None and not locked_files.is_debugging():
+        if actor and actor.background is None and not is_debugging():
             self._is_watching |= actor.is_replying  # So it does after a library has read a file.
             if self._is_watching:
                 held = locked_files.holdable(is_at_reply=thread.run is None or actor.is_replying)
@@ -109,7 +110,7 @@ class SharedFiles:
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         groups, self._groups = self._groups, []
-        if is_restored and self._is_watching and not locked_files.is_debugging():
+        if is_restored and self._is_watching and not is_debugging():
             take_brief_locks()
             for group in groups:
                 with contextlib.suppress(FileNotFoundError, PermissionError):
