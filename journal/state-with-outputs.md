@@ -37,6 +37,10 @@ A delta of such an actor has about 17 kB.
 - **That holding the interpreter is enough.** PyO3 lets go of it to make an exception or intern a string. A thread then waited for the session, which the cut had locked, while it held the interpreter.
 - **That cuts can follow each other at once.** A busy actor then got nothing done. Its steps now run for twice as long as a cut has taken.
 - **That a base is small.** Bases filled a small disk that had room for the history. One now needs three times its size and 256 MB to spare.
+- **That every free actor can afford them.** Forty calls that each changed a 200 MB array took 56 s, and had taken 4. Deltas now have a budget, beyond which the actor is left to its history,
+  unless a replay is known to differ. Those calls take 4 s again.
+- **That the engine changes nothing by itself.** A pickle for noise flushed an actor's log, and a restore from the cut before that wrote the lines again, in about one run of five.
+  An actor with cuts and such a file now has no pickles for noise.
 - **That cuts are needed only once calls overlap.** An async actor's commands, and a threaded actor's locked files, went wrong in a replay with one call at a time.
 
 ## Tests

@@ -170,6 +170,7 @@ class Process:
         self.actor: HostedActor | None = None
         self.begin_cuts: Callable[[], None] = lambda: None
         """Has the job's outputs wait for cuts from now on, if it may have any."""
+        self.cuts_tried = 0
         self.begin_turns: Callable[[FrameType], Any] | None = None
         """If an actor's own code is behind that frame, it takes turns from now on, and this gives the strand."""
         self.stray_directory: str | None = None

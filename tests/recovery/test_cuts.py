@@ -9,6 +9,7 @@ import threading
 import time
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import upwell
@@ -176,6 +177,41 @@ def test_a_task_whose_threads_race_goes_on_from_what_it_has_shown(on_cluster, tm
     take_up_to(30)
     assert get(next(stream)) == shown
     assert len({pid for pid, _ in shown}) == 2
+
+
+def test_lines_that_were_in_a_buffer_at_a_cut_are_written_once(on_cluster, tmp_path):
+    @remote(max_concurrency=4, max_restarts=-1, max_task_retries=-1)
+    class Scribe:
+        def __init__(self):
+            self.lock, self.log = threading.Lock(), (tmp_path / "log").open("a")
+
+        def note(self, number):
+            time.sleep(random.random() / 20)
+            with self.lock:
+                print(number, file=self.log, flush=number % 3 == 0)
+
+    scribe = Scribe.remote()
+    for first in range(0, 40, 4):
+        refs = [scribe.note.remote(first + it) for it in range(4)]
+        upwell.wait(refs)
+        upwell.kill(scribe, no_restart=False)
+        get(refs)
+    get(scribe.__ray_call__.remote(lambda it: it.log.close()))
+    assert sorted(map(int, (tmp_path / "log").read_text().split())) == [*range(40)]
+
+
+def test_an_actor_that_changes_much_with_each_call_is_left_to_its_history(on_cluster):
+    @remote
+    class Server:
+        def __init__(self):
+            self.weights = np.random.default_rng(0).random(5_000_000)
+
+        async def push(self):
+            self.weights += 1
+            return upwell._process.process.cuts_tried
+
+    server = Server.remote()
+    assert 0 < [get(server.push.remote()) for _ in range(30)][-1] < 15
 
 
 def test_only_an_actor_that_needs_them_takes_cuts(on_cluster):

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from upwell import _futures
 from upwell._native import Noise, Recorder
 from upwell._worker import gpus
-from upwell._worker.inputs import made, outside
+from upwell._worker.inputs import handles, made, outside
 
 if TYPE_CHECKING:
     from upwell._drill.probe import Probe
@@ -45,8 +45,12 @@ class CheckpointPolicy:
             actor.look_for_gpu()
         if _is_noisy(actor) and actor.is_due_for_noise(run):
             actor.has_unsaved_noise = True
-        is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable
+        is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable and not self._would_flush()
         return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
+
+    def _would_flush(self) -> bool:
+        """A pickle flushes the actor's logs, and a restore from the cut before it would write those lines again."""
+        return bool(self._snapshots.cuts.ident) and any(it.logs_writes() for it in [*handles.by_descriptor.values()])
 
     def _is_due(self, actor: HostedActor, run: Run) -> bool:
         """Whether a replay of the step might not come to the same state."""

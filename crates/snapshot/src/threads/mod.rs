@@ -172,6 +172,8 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, frame: *m
         // SAFETY: it is this thread's own frame, which no other touches once it has been released.
         waits::interrupt_for(sys::pending_signals() | me.missed_signals.load(SeqCst), unsafe { &mut *me.frame });
     }
+    // The return is a system call of glibc's, which may be caught, and this may have interrupted code that blocks `SIGSYS`.
+    sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
     // SAFETY: as above.
     unsafe { *libc::__errno_location() = errno };
 }

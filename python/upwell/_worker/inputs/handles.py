@@ -22,7 +22,7 @@ from os import open as open_for_real
 from typing import Any, NamedTuple
 
 from upwell._native import Noise, Recorder, memory_file
-from upwell._process import thread
+from upwell._process import process, thread
 from upwell._recording import excused, recall, record, site_of, unrecorded, with_excused_methods
 from upwell._worker.inputs import appends, disks, fresh_maps, large_files, maps, markers, outside, owned
 from upwell._worker.inputs.outside import Request, Summary
@@ -128,6 +128,7 @@ class Handle:
         self._written_at = time.monotonic()
         self._last: tuple[int, _Written] | None = None
         """The latest write, and the branch that made it."""
+        self._cuts_tried = 0
         self._may_have_tail = False
         """An earlier attempt may have appended more than the log has."""
         self._marks: set[str] = set()
@@ -408,10 +409,11 @@ class Handle:
             self._go_live(may_create=True)
             if (is_run := self._is_in_run() and not request.was_begun) and self._is_in_tail(data):
                 request.end(self._written(count := len(data)))
-            elif is_run and self._mark(data, has_news=bool(has_news)):
+            elif is_run and self._cuts_tried == process.cuts_tried and self._mark(data, has_news=bool(has_news)):
                 count = request.carry_out(lambda: write(self.descriptor, data), self._written)
                 outside.save(waits=False)
             else:
+                self._cuts_tried = process.cuts_tried  # A process that went on from one would look for no mark.
                 is_done = request.was_begun and self._was_appended(data, request.intent)
                 request.begin(fstat(self.descriptor).st_size)
                 count = request.carry_out(lambda: len(data) if is_done else self._write_now(data), self._written)

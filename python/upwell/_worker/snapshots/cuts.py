@@ -46,6 +46,8 @@ _RETRIES = 8
 _FAILING_SHARE = 0.05
 """Of the time, which may go on cuts that fail."""
 _LEAST_REST_S, _MAX_REST_S = 0.002, 10.0
+_CREDIT_BYTES, _BYTES_PER_CUT, _BYTES_PER_S = 64 << 20, 1 << 20, 4 << 20
+"""What deltas may come to at once, and in the long run, while nothing has shown that a replay would differ."""
 _LEAST_CHAIN_BYTES = 16 << 20
 _MAX_LINKS = 4000
 """A chain gets a new base once it is as large as that, or so long that it takes a second to restore."""
@@ -82,14 +84,28 @@ class Cuts:
         """The last that was sent. A delta has one only if that has changed."""
         self._changes = 0
         """How many there had been when no thread was last found in the middle of one."""
+        self._is_needed = False
+        self._credit_bytes, self._credited_at = float(_CREDIT_BYTES), time.monotonic()
+        self._alarm = _thread.allocate_lock()
+        """Released to end a rest."""
 
-    def begin(self) -> None:
-        """From now on the outputs of this process's job wait for cuts, if it may have any."""
+    def begin(self, *, is_needed: bool = False) -> None:
+        """From now on the outputs of this process's job wait for cuts, if it may have any. Unless that `is_needed`,
+        since a replay is known to differ, they are left out while they are large."""
+        if is_needed and not self._is_needed:
+            self._is_needed = True
+            self._wake()
         if self._attachment is None and self._is_allowed() and not self._session.runs_ahead:
             self._attachment = attached()
             self._servers = self._servers or Servers(self._cover)
             self.ident = self.ident or _thread.start_new_thread(self._serve, ())
+            self._credit_bytes = _CREDIT_BYTES
+            self._wake()
             self.gate.arm()
+
+    def _wake(self) -> None:
+        with contextlib.suppress(RuntimeError):
+            self._alarm.release()
 
     def _cover(self, waits: bool) -> None:
         if self._attachment is not None:
@@ -109,9 +125,9 @@ class Cuts:
         if self._attachment is not None:
             self.gate.settle()
             with self._lock:
-                self._attachment = None
+                self._attachment, self._links = None, 0
                 self._cutter.end()
-        self.task = None
+        self.task, self._is_needed = None, False
 
     def pause(self) -> None:
         """Ahead of an ordinary image, whose writer no cut could hold. Outputs wait until `carry_on`."""
@@ -128,6 +144,7 @@ class Cuts:
     def begin_again(self) -> None:
         """This process has come back from an ordinary image, with a new session."""
         self._changes = -1
+        self._wake()
         self._arm_again()
 
     def _arm_again(self) -> None:
@@ -142,6 +159,7 @@ class Cuts:
             _name_thread()
             while True:
                 has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S))
+                self._alarm.acquire(blocking=False)
                 with self._lock:
                     self._pause_s, began_s = 0.0, time.thread_time()
                     refusal = self._try_cut(has_chain)
@@ -149,10 +167,21 @@ class Cuts:
                 if refusal and failures <= _RETRIES and not isinstance(refusal, _LeftToHistory):
                     time.sleep(_LEAST_REST_S * failures)
                 elif refusal:
-                    self.gate.open()
                     cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
-                    time.sleep(min(cost_s / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
-                    self._arm_again()
+                    self._leave_to_history(min(cost_s / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
+                elif self._credit_bytes < 0 and not self._is_needed:
+                    self._leave_to_history((_CREDIT_BYTES - self._credit_bytes) / _BYTES_PER_S)
+
+    def _leave_to_history(self, rest_s: float) -> None:
+        self.gate.open()
+        self._alarm.acquire(timeout=rest_s)
+        self._arm_again()
+
+    def _charge(self, size_bytes: int) -> None:
+        now = time.monotonic()
+        earned_bytes = _BYTES_PER_CUT + max(now - self._credited_at, 0) * _BYTES_PER_S
+        self._credit_bytes = min(self._credit_bytes + earned_bytes, _CREDIT_BYTES) - size_bytes
+        self._credited_at = now
 
     def _try_cut(self, has_chain: bool) -> Exception | None:
         try:
@@ -174,6 +203,7 @@ class Cuts:
 
     def _cut(self, has_chain: bool) -> None:
         changes = self.gate.changes
+        process.cuts_tried += 1
         self._check_leave()
         if not self.gate.may_cut():
             raise _LeftToHistory("it is being replayed")
@@ -197,6 +227,7 @@ class Cuts:
         if delta is None:
             return
         self._pause_s = delta.pause_s
+        self._charge(delta.size)
         try:
             self._check_leave()
             if delta.has_new_needs:
@@ -222,6 +253,7 @@ class Cuts:
             written = writer.wait()
             self._check_leave()
             self._pause_s = writer.pause_s + written.cpu_s
+            self._charge(written.size if self._links else 0)  # The first says nothing of how much will change.
             self._requirements, self._links = written.requirements, 0
             self._base_bytes = max(written.size, reference.size_bytes if reference else 0)
             image = stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ))

@@ -189,7 +189,7 @@ class Snapshotter:
                     return True
                 if process.actor is None or process.actor.uses_pickles():
                     break
-        self.cuts.begin()
+        self.cuts.begin(is_needed=True)
         return False
 
     def _take_if_small(self, max_bytes: int) -> bool:
@@ -267,7 +267,7 @@ class Snapshotter:
         """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""
         run, actor = thread.run, process.actor
         if threading.get_ident() != threading.main_thread().ident:
-            return None if self._is_capturing or self.capturer.is_under_way() else self.cuts.begin()
+            return None if self._is_capturing or self.capturer.is_under_way() else self.cuts.begin(is_needed=True)
         if run is None or run.deterministic or run.finished or self._is_capturing:
             return
         if time.monotonic() < self._noise_waits_until_s:
