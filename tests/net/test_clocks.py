@@ -1,6 +1,7 @@
 """What native code reads from clocks is recorded, so it is replayed, and costs no image."""
 
 import ctypes
+import subprocess
 import time
 
 import pytest
@@ -65,3 +66,19 @@ def test_a_wait_lasts_as_long_in_a_replay_though_its_deadline_has_passed(testbed
     timer = Timer.remote(library)
     assert upwell.get(timer.call.remote("waits_until_deadline", clock, 200_000_000)) == 1
     assert is_replayed_exactly(testbed, timer, [1])
+
+
+def test_a_replay_on_a_machine_that_booted_later_neither_goes_back_nor_waits_for_days(idle_testbed, library):
+    cluster, older = idle_testbed.cluster, ["unshare", "--time", "--monotonic=1000000"]
+    subprocess.run([*older, *cluster.command_line("up", "--nodes", 3, "--cpus", 1)], check=True, capture_output=True)
+    upwell.init(address := cluster.status()["address"], namespace="clocks")
+    timer = Timer.options(name="timer", lifetime="detached").remote(library)
+    calls = [("waits_until_deadline", time.CLOCK_MONOTONIC, 100_000_000), ("read_clock", time.CLOCK_MONOTONIC)]
+    before = [upwell.get(timer.call.remote(*call)) for call in calls]
+    upwell.shutdown()
+    cluster.down()
+    idle_testbed.restart_nodes()
+    upwell.init(address, namespace="clocks")
+    after = [upwell.get(upwell.get_actor("timer").call.remote(*call), timeout=40) for call in calls]
+    assert before[0] == after[0] == 1 and time.monotonic_ns() < before[1] < after[1] < before[1] + 60e9
+    idle_testbed.warnings()
