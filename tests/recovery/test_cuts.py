@@ -13,18 +13,12 @@ import numpy as np
 import pytest
 
 import upwell
-from support import Counter, crash, here, kill_process_of, on_node, until
+from support import Counter, crash, here, kill_process_of, on_node, unreplayable, until
 from upwell import get, remote
 from upwell._worker.snapshots.cuts import THREAD_NAME
 from upwell.exceptions import RayError
 
 REPLIES = 40
-
-
-def unseen_clock():
-    """No replay reads the same."""
-    ctypes.CDLL(None).clock_gettime(time.CLOCK_REALTIME, now := (ctypes.c_long * 2)())
-    return now[1]
 
 
 @remote(num_cpus=0)
@@ -52,7 +46,7 @@ class Racer:
             self.races += 1
 
     async def call(self, number):
-        ref = self.ledger.enter.remote(entry := (number, unseen_clock(), id(object()), self.races))
+        ref = self.ledger.enter.remote(entry := (number, unreplayable(), id(object()), self.races))
         self.answers[number] = await (ref if number % 2 else asyncio.to_thread(get, ref)), entry
         return self.answers[number]
 
@@ -86,7 +80,7 @@ def test_nor_when_nodes_are(own_cluster):
         del due[0]
         if (node := get(racer.__ray_call__.remote(here))) == home:
             return 0
-        extra.append(racer.__ray_call__.remote(lambda _: unseen_clock()))
+        extra.append(racer.__ray_call__.remote(lambda _: unreplayable()))
         time.sleep(random.uniform(0, 0.02))
         os.kill(own_cluster.node(node)["pid"], signal.SIGKILL)
         return 1
@@ -96,7 +90,7 @@ def test_nor_when_nodes_are(own_cluster):
     home, due, extra = here(), [4, 20], []
     racer = Racer.options(**on_node(own_cluster.other_node()["id"], soft=True)).remote(ledger := Ledger.remote())
     assert race_amid(kill_node, racer, ledger) >= 1
-    assert all(isinstance(it, int) for it in get(extra))
+    assert all(isinstance(it, bytes) for it in get(extra))
 
 
 def test_threaded_calls_that_no_replay_could_repeat_are_not_run_again(on_cluster, tmp_path):
@@ -107,8 +101,8 @@ def test_threaded_calls_that_no_replay_could_repeat_are_not_run_again(on_cluster
 
         def meet(self):
             self.barrier.wait()
-            self.seen.append(now := unseen_clock())
-            return now
+            self.seen.append(token := unreplayable())
+            return token
 
         def read(self):
             return self.seen

@@ -1,11 +1,11 @@
 # Bug R540: open.
 # Symptom: "got ActorDiedError"
-"""A threaded actor keeps a child process, so it has no cuts. Its replies hold a clock that C has read, which differs in
+"""A threaded actor keeps a child process, so it has no cuts. Its replies hold a token that differs in
 its replay, and it is dead for good. It should go on with what it had shown."""
 
-import ctypes
 import threading
 
+import unseen
 from _tools import *
 
 
@@ -16,9 +16,8 @@ class Pair:
 
     def meet(self):
         self.barrier.wait()
-        ctypes.CDLL(None).clock_gettime(time.CLOCK_REALTIME, now := (ctypes.c_long * 2)())
-        self.seen.append(now[1])
-        return now[1]
+        self.seen.append(token := unseen.noise(8))
+        return token
 
     def read(self):
         return sorted(self.seen)
