@@ -13,7 +13,7 @@ and nothing that was shown is run again.
 - A call may have been doomed before the cut. So a second crash by its own doing, with no progress between, drops the chain, and the replay leaves that call out.
   A call that a kill from outside leaves without retries fails, but is restored and then cancelled, so what others have seen of it stays.
 
-Actors that take turns have cuts. So do tasks whose own code gives work to a thread, plain actors that reply while callbacks of futures are pending, and any job whose noise comes from another thread or whose image was
+Actors that take turns have cuts. So do plain actors that reply while callbacks of futures are pending, and any job whose noise comes from another thread or whose image was
 declined. Other plain actors and tasks, which are all that the main job has, take none, and a test asserts that.
 
 ## What it costs
@@ -41,6 +41,8 @@ A delta of such an actor has about 17 kB.
   unless a replay is known to differ. Those calls take 4 s again.
 - **That the engine changes nothing by itself.** A pickle for noise flushed an actor's log, and a restore from the cut before that wrote the lines again, in about one run of five.
   An actor with cuts and such a file now has no pickles for noise.
+- **That a task should have them once it starts a thread.** That cured tasks whose threads race without a lock. But the main job's rollouts start threads that only wait, and each of
+  their calls then took a cut. It was undone, so such a race can still give a task's re-run other items or calls.
 - **That cuts are needed only once calls overlap.** An async actor's commands, and a threaded actor's locked files, went wrong in a replay with one call at a time.
 
 ## Tests

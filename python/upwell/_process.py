@@ -168,8 +168,6 @@ class Process:
         self.task: tuple[str, str, int | None] | None = None
         """The name, the driver and the `max_retries` of the latest, for the sake of its other threads."""
         self.actor: HostedActor | None = None
-        self.begin_cuts: Callable[[], None] = lambda: None
-        """Has the job's outputs wait for cuts from now on, if it may have any."""
         self.cuts_tried = 0
         self.begin_turns: Callable[[FrameType], Any] | None = None
         """If an actor's own code is behind that frame, it takes turns from now on, and this gives the strand."""

@@ -1,7 +1,6 @@
 """Jobs whose threads race, which come back from the cuts that went with their outputs."""
 
 import asyncio
-import ctypes
 import os
 import random
 import signal
@@ -136,41 +135,6 @@ def test_a_call_that_was_doomed_before_a_cut_fails_alone(on_cluster):
     with pytest.raises(RayError):
         get(doomed)
     assert get(actor.add.remote()) == 2
-
-
-@pytest.mark.parametrize("shows_by", ["items", "calls"])
-def test_a_task_whose_threads_race_goes_on_from_what_it_has_shown(on_cluster, tmp_path, shows_by):
-    @remote
-    def watch(ledger):
-        def race():
-            while len(seen) < 30:
-                races[0] += sum(range(1000)) > 0
-
-        races, seen = [0], []
-        threading.Thread(target=race).start()
-        for number in range(30):
-            time.sleep(0.03)
-            while number == 20 and not is_killed.exists():
-                time.sleep(0.03)
-            seen.append((ctypes.CDLL(None).getpid(), races[0]))
-            if shows_by == "items":
-                yield seen[-1]
-            else:
-                get(ledger.enter.remote(seen[-1]))
-        yield seen
-
-    def take_up_to(count):
-        while len(shown) < count:
-            shown[:] = [*shown, get(next(stream))] if shows_by == "items" else get(ledger.read.remote())
-
-    is_killed = tmp_path / "killed"
-    stream, shown = watch.remote(ledger := Ledger.remote()), []
-    take_up_to(5)
-    os.kill(shown[-1][0], signal.SIGKILL)
-    is_killed.touch()
-    take_up_to(30)
-    assert get(next(stream)) == shown
-    assert len({pid for pid, _ in shown}) == 2
 
 
 def test_lines_that_were_in_a_buffer_at_a_cut_are_written_once(on_cluster, tmp_path):

@@ -137,7 +137,6 @@ def begin(frame: FrameType | None) -> None:
         end()
         _order = _Order(branch)
         _replace(_Method)
-        process.begin_cuts()  # What threads do without a lock is not recorded.
 
 
 def end() -> None:

@@ -87,7 +87,6 @@ class Snapshotter:
         at_rest = self.open_files, SharedFiles(self.locked_files), self.locked_files, self._large_inputs, Pools()
         process.snapshot_hooks += *at_rest, Limits(), OwnProcess()
         self.cuts = Cuts(session, self.obstacle, at_rest)
-        process.begin_cuts = self.cuts.begin
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
