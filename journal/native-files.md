@@ -44,5 +44,8 @@ Tasks whose workers were killed three to six times, against the first release:
 | DuckDB, opened for each row | 42 rows | 42, 40 and 43. The cause was not traced; its own threads would make the step unlogged |
 | Two tasks that take turns at one HDF5 file | Both raised | Right in 11 of 12. One raised, likely since the other had changed the file while a dead session was open |
 
+**A repeat that was not traced.** `threaded_actor_reopens_a_locked_file.py` once had five rows for four, in about twenty runs. A change by any other thread then ended logging for the whole process, even amid a replay, which could do that.
+It now ends it only for steps that are running live. Thirteen runs since were right, which proves little.
+
 **A deadlock.** The save ahead of a write first waits for any cut that is due, and a cut needs the interpreter's lock, which h5py holds. Those two tasks hung in three runs of three. The lock is now given up for that wait alone.
 So another thread may run while a library thinks that it has the lock, though only in a job that takes cuts.

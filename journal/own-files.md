@@ -50,4 +50,4 @@ A job that has made no file pays for one look at an empty ledger.
 
 ## Not done
 
-Machines whose own disks are bind mounts of one file system look alike. Hard links between a job's files come back as copies. A changed file is read whole, since nothing says which pages of a map are dirty.
+Hard links between a job's files come back as copies. A changed file is read whole, since nothing says which pages of a map are dirty.

@@ -9,20 +9,23 @@ NUMBERS = 1, 2, 3, 4
 _nodes = {}
 
 
-def _start_machine(number):
+def _start_machine(number, is_bound):
     mounts = " && ".join(f"mount -t tmpfs own {folder}" for folder in (OWN, WORK / "tmp", "/dev/shm"))
+    if is_bound:
+        mounts += f" && mkdir {WORK}/volume{number} && mount --bind {WORK}/volume{number} {OWN}"
     flags = [f"--dir={WORK}/{number}", f"--listen=127.0.0.1:780{number}", f"--machine={number}", f"--id={number:08}"]
     flags += ["--cpus=4", f"--key-file={KEY}", *[f"--join={ADDRESS}"] * (number > 1)]
     script = f'{mounts} && echo {number} > {OWN}/name && exec "$@"'
     _nodes[number] = launch("unshare", "-m", "sh", "-c", script, "sh", UPWELL, "node", *flags)
 
 
-def start_machines():
+def start_machines(*, are_bound=False):
+    """If they `are_bound`, their disks are folders of one file system."""
     OWN.mkdir()
-    _start_machine(1)
+    _start_machine(1, are_bound)
     assert until(Path(KEY).exists)
     for number in NUMBERS[1:]:
-        _start_machine(number)
+        _start_machine(number, are_bound)
     assert until(lambda: command("status", "--address", ADDRESS)[1].count("ready") == len(NUMBERS))
     ray.init(ADDRESS)
 

@@ -24,7 +24,8 @@ from upwell._recording import excused, recall, record, site_of, unrecorded
 from upwell._worker.inputs import native_reads
 
 Disk = tuple[int, ...]
-"""Empty if it is shared. Otherwise its file system's ID, and then where it was seen, unless that ID is unique."""
+"""Empty if it is shared. Otherwise its file system's ID, and then where it was seen, unless that ID is unique.
+A bind mount has a fourth number, for the folder that it shows."""
 
 _UNIQUE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
 _LOCAL = *_UNIQUE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
@@ -48,8 +49,41 @@ def disk_of(path: str) -> Disk:
     while folder != os.path.dirname(folder):
         folder = os.path.dirname(folder)
         with contextlib.suppress(OSError, ValueError):
-            return _disk(stat(folder).st_dev, statvfs(folder).f_fsid)
+            return _disk_at(folder)
     return ()
+
+
+def _disk_at(folder: str) -> Disk:
+    disk = _disk(stat(folder).st_dev, statvfs(folder).f_fsid)
+    if disk and any((sources := _sources()).values()):
+        place = PurePath(place_of(os.path.join(folder, "*")))
+        if source := next((sources[str(it)] for it in place.parents if str(it) in sources), 0):
+            return *(*disk, 0, 0)[:3], source
+    return disk
+
+
+@functools.cache
+def _sources() -> dict[str, int]:
+    """By mount point, what tells a bind mount from those of other folders at the same path. It is 0 for any other."""
+    found = {}
+    for root, point, kind in _mount_table():
+        shown, at = list(PurePath(root).parts), list(PurePath(point).parts)
+        is_bound = kind in _LOCAL and root != os.sep and is_folder(point)
+        while shown and at and shown[-1] == at[-1]:
+            del shown[-1], at[-1]
+        found[point] = zlib.crc32(repr((shown, at)).encode()) if is_bound else 0
+    return found
+
+
+def _mount_table() -> list[tuple[str, str, str]]:
+    """The root, the mount point and the kind of each."""
+
+    def unescape(field: bytes) -> str:
+        return os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda it: bytes([int(it[1], 8)]), field))
+
+    with unrecorded(), native_reads.unseen(), open("/proc/self/mountinfo", "rb") as table:
+        rows = [(line.split(), line.partition(b" - ")[2].split()[0]) for line in table]
+    return [(unescape(fields[3]), unescape(fields[4]), os.fsdecode(kind)) for fields, kind in rows]
 
 
 @functools.lru_cache(256)
@@ -72,13 +106,11 @@ def _disk(device: int, number: int) -> Disk:
 def mounts() -> dict[str, Disk]:
     """By mount point. One that is not local is not asked about, since its server may not answer."""
     found: dict[str, Disk] = {}
-    with unrecorded(), native_reads.unseen(), open("/proc/self/mountinfo", "rb") as table:
-        for line in table:
-            point = os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda it: bytes([int(it[1], 8)]), line.split()[4]))
-            found[point] = ()
-            if os.fsdecode(line.partition(b" - ")[2].split()[0]) in _LOCAL:
-                with contextlib.suppress(OSError):
-                    found[point] = _disk(stat(point).st_dev, statvfs(point).f_fsid)
+    for _, point, kind in _mount_table():
+        found[point] = ()
+        if kind in _LOCAL:
+            with unrecorded(), contextlib.suppress(OSError):
+                found[point] = _disk_at(point)
     return found
 
 
@@ -128,6 +160,7 @@ def is_lost(path: str, disk: Disk) -> bool:
         return True
     present = disk_of(path)
     is_elsewhere = len(disk) > 1 and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
+    is_elsewhere |= len(disk) > 3 and len(present) > 3 and disk[3] != present[3]
     # `upwell replay` shows what the failed run saw, whatever disks it has.
     return not is_debugging() and (disk[:1] != present[:1] or is_elsewhere)
 
@@ -250,6 +283,7 @@ def _descriptor_of(path: str) -> int | None:
 def note_restore(put_back: list[str]) -> None:
     """For a process that has been restored from an image, which had to make these files and folders."""
     _disk.cache_clear()
+    _sources.cache_clear()
     _put_back.clear()
     note_put_back(put_back)
 
