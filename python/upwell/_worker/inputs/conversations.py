@@ -550,8 +550,15 @@ def _note_use(sock: Any, name: str, frame: FrameType) -> None:
     elif _is_client_of_ssl(frame) and not hasattr(sock, "_sslobj"):
         if name == "detach" and of(sock):
             _open[id(frame.f_locals["self"])] = _open.pop(id(sock))
-    else:  # asyncio only waits on its number.
-        of(sock, is_followed=name == "fileno" and frame.f_globals.get("__package__") == "asyncio")
+    else:
+        of(sock, is_followed=name == "fileno" and _leaves_bytes_alone(frame))
+
+
+def _leaves_bytes_alone(frame: FrameType) -> bool:
+    """asyncio only waits on the number. Python 3.10's `makefile` only asks whether it is a terminal's."""
+    caller = frame.f_back
+    is_makefile = caller and (caller.f_globals.get("__name__"), caller.f_code.co_name) == ("socket", "makefile")
+    return bool(is_makefile) or frame.f_globals.get("__package__") == "asyncio"
 
 
 def _note_fork() -> None:
