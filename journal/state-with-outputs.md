@@ -18,17 +18,19 @@ declined. Other plain actors and tasks, which are all that the main job has, tak
 
 ## What it costs
 
-One run each, on three nodes of a machine with a load of 95, so only the ratios mean much.
+Two runs each, by turns, on three nodes of a machine with a load of about 25.
 
 | | Turns alone | With cuts |
 |---|---|---|
-| An async actor's empty call | 2.6 ms | 11.8 ms |
-| The same in a batch | 5,400 a second | 5,800 |
-| A threaded actor's empty call | 2.9 ms | 12.4 ms |
-| The same in a batch | 7,400 a second | 2,600 |
-| Twenty products of matrices | 32 ms | 63 ms |
+| An async actor's empty call | 0.7 and 1.0 ms | 7.9 and 9.1 ms |
+| The same in a batch, a second | 19,500 and 20,300 | 11,000 and 13,100 |
+| A threaded actor's empty call | 0.7 and 0.8 ms | 7.6 ms |
+| The same in a batch, a second | 11,700 and 16,600 | 3,600 and 3,900 |
+| Twenty products of matrices | 26 and 28 ms | 42 and 50 ms |
 
-A delta of such an actor has about 17 kB.
+A delta of such an actor has about 17 kB. On a busier machine a cut took 5.5 ms of processor time: 4.1 to 4.4 to stop the process and find its changes, and 0.6 to list its descriptors from Python.
+
+Plain noise still takes an image. A chain is dropped for a doomed call, and the replay beneath it would then meet that noise.
 
 ## Wrong guesses
 
