@@ -187,6 +187,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G333](bugs/G333-pool-looks-at-every-row.md): a pool with an initialiser was slow to map a closure over a table.
 - [G450](bugs/G450-edit-reaches-a-running-job.md): an edit to a module reached a running job.
 - [G451](bugs/G451-submit-sends-the-nodes-folder.md): a submitted script's `working_dir="."` was the node's folder.
+- [G452](bugs/G452-kept-source-hides-a-generated-module.md): a kept source hid a module that the program had generated. **Still open, in whole or in part.**
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**

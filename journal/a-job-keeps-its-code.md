@@ -23,7 +23,7 @@ can outlast that table. A pickle also has what its actor has reloaded, or loaded
 
 **What cannot be told apart.** A driver that rewrites `candidate.py` for each round, and a person who edits `reward.py`, do the same thing to the disk. The rule is that `import` means the program's code, and
 that `reload`, a load by path, a second import in one process, and a file that the step wrote itself mean the disk. A late file that is newer than the program binds nobody else. A program that
-rewrites a module which its code names, and has a fresh actor `import` it, used to get the new version and now gets the first. The changelog says so.
+rewrites a module which its code names, and has a fresh actor `import` it, used to get the new version and now gets the first. The changelog says so. That rule was too wide: see [G452](bugs/G452-kept-source-hides-a-generated-module.md).
 
 **Wrong guesses.** Whether a load was an import was first told by the frames above it. An actor's imports pass through a loader of our own, as they would through any library's, so all were taken for loads by
 path. It now goes by the spec's `_initializing`. And the driver was first left out of the table: it then imported 100 where its workers had 1.

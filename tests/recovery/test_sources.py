@@ -166,6 +166,89 @@ def test_a_librarys_own_loader_is_still_used(shared_cluster, tmp_path):
     assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "Checking\n"
 
 
+@pytest.mark.parametrize(
+    "writing",
+    ["KERNEL.write_text('SCALE = 20')", "subprocess.run(f'echo SCALE = 20 > {KERNEL}', shell=True)"],
+    ids=["itself", "by a command"],
+)
+def test_a_module_that_a_task_writes_replaces_that_of_an_earlier_run(shared_cluster, tmp_path, writing):
+    job = f"""
+        import os, pathlib, signal, subprocess, ray
+
+        KERNEL = pathlib.Path(__file__).with_name("kernel.py")
+
+        @ray.remote
+        class User:
+            def use(self):
+                import kernel
+                return kernel.SCALE, os.getpid()
+
+        early = User.remote()
+        uses = [ray.get(early.use.remote())]
+        ray.get(ray.remote(lambda: {writing} and None).remote())
+        late = User.remote()
+        uses.append(ray.get(late.use.remote()))
+        KERNEL.write_text("SCALE = 300")
+        for _, pid in uses:
+            os.kill(pid, signal.SIGKILL)
+        print([scale for scale, _ in uses + ray.get([early.use.remote(), late.use.remote()])])
+    """
+    write(tmp_path, {"job.py": job, "kernel.py": "SCALE = 1"})
+    assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "[1, 20, 1, 20]\n"
+
+
+def test_a_source_that_does_not_compile_binds_nobody_and_any_other_change_is_mentioned(shared_cluster, tmp_path):
+    job = """
+        import pathlib, ray
+
+        @ray.remote(max_calls=1)
+        def score():
+            import broken, reward
+            return broken.BONUS, reward.BONUS
+
+        ray.wait([score.remote()])
+        for name in "broken.py", "reward.py":
+            pathlib.Path(__file__).with_name(name).write_text("BONUS = 100")
+        print(ray.get(score.remote()))
+    """
+    write(tmp_path, {"job.py": job, "broken.py": "BONUS = = 1", "reward.py": "BONUS = 1"})
+    done = launch(shared_cluster, ["run"], tmp_path / "job.py")
+    assert done.stdout == "(100, 1)\n" and "reward.py as this program first had it" in done.stderr
+
+
+def test_a_package_finds_its_plug_ins_though_their_files_have_gone(shared_cluster, tmp_path):
+    job = """
+        import pkgutil, shutil, plugins, ray
+
+        find = ray.remote(lambda: [it[1:] for it in pkgutil.iter_modules(plugins.__path__)])
+        print(ray.get(find.remote()))
+        shutil.rmtree(plugins.__path__[0])
+        print(ray.get(find.remote()))
+    """
+    write(
+        tmp_path, {"job.py": job} | dict.fromkeys(["plugins/__init__.py", "plugins/a.py", "plugins/b/__init__.py"], "")
+    )
+    assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "[('a', False), ('b', True)]\n" * 2
+
+
+def test_two_modules_that_a_driver_has_loaded_under_one_name_are_not_taken_for_each_other(shared_cluster, tmp_path):
+    job = """
+        import importlib.util, pathlib, sys, ray
+
+        for number in 1, 2:
+            file = pathlib.Path(__file__).parent / str(number) / "config.py"
+            spec = importlib.util.spec_from_file_location("config", file)
+            config = sys.modules["config"] = importlib.util.module_from_spec(spec)
+            spec.loader.exec_module(config)
+            try:
+                assert ray.get(ray.remote(lambda reward: reward()).remote(config.reward)) == number
+            except ray.exceptions.RayError as error:
+                assert "No module named 'config'" in str(error)
+    """
+    write(tmp_path, {"job.py": job} | {f"{number}/config.py": f"def reward(): return {number}" for number in (1, 2)})
+    launch(shared_cluster, ["run"], tmp_path / "job.py")
+
+
 def test_so_do_a_tasks_children_however_they_are_started(shared_cluster, tmp_path):
     job = """
         import multiprocessing, pathlib, joblib, ray, reward

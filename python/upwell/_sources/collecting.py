@@ -60,7 +60,7 @@ class Collector:
 
     def _take_loaded(self) -> None:
         modules = sys.modules.copy()
-        packages = []
+        packages, editable = [], {name for name, _, _ in _editable_installs()}
         for name in sorted(modules.keys() - self._modules - {"__main__", "__mp_main__"}):
             self._modules.add(name)
             file = ownership.file_of(modules[name])
@@ -69,7 +69,7 @@ class Collector:
             root = ownership.root_of(name, file := os.path.abspath(file))
             if ownership.is_own(file, root):
                 self._take(file)
-                if "." not in name and root not in importer.folders_of(sys.path):
+                if name in editable:
                     self._layer.located[name] = file
                 if root:
                     packages.append(os.path.join(root, name.partition(".")[0]))
@@ -138,7 +138,11 @@ def _candidates() -> Iterator[tuple[str, str, bool]]:
         if ownership.is_own(root, None):
             with contextlib.suppress(OSError):
                 yield from _listing(root, os.stat(root).st_mtime_ns)
-    # Setuptools installs some projects for editing by a finder of their own.
+    yield from _editable_installs()
+
+
+def _editable_installs() -> Iterator[tuple[str, str, bool]]:
+    """Setuptools gives some projects a finder of their own."""
     for finder in sys.meta_path:
         if (module := getattr(finder, "__module__", "")).startswith("__editable__"):
             for name, place in getattr(sys.modules.get(module), "MAPPING", {}).items():

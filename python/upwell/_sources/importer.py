@@ -11,6 +11,7 @@ import functools
 import io
 import linecache
 import os
+import pkgutil
 import sys
 import zlib
 from collections.abc import Callable, Iterable
@@ -64,6 +65,7 @@ def add(layer: Layer) -> None:
     if _finder_for not in sys.path_hooks:
         sys.path_hooks.insert(0, _finder_for)
         sys.meta_path.append(_LocatedFinder())
+        vars(pkgutil)["iter_importer_modules"].register(_Finder, _Finder.list_modules)
     for entry, finder in sys.path_importer_cache.copy().items():
         if type(finder) is not _Finder and isinstance(entry, str) and absolute(entry) in _folders:
             sys.path_importer_cache.pop(entry, None)
@@ -201,6 +203,16 @@ class _Finder(FileFinder):
                 is_there = present and present.origin and absolute(present.origin) == file
                 return present if is_there else spec_from_file_location(fullname, file)
         return present or (namespace(fullname, [base]) if base in _folders else None)
+
+    def list_modules(self, prefix: str = "") -> list[tuple[str, bool]]:
+        """For `pkgutil`, by which a package finds its plug-ins. Each name comes with whether it is a package's."""
+        found = dict(vars(pkgutil)["iter_importer_modules"].dispatch(FileFinder)(self, prefix))
+        inside = os.path.join(absolute(self.path), "")
+        for file in list(kept.files):
+            name, _, rest = file.removeprefix(inside).removesuffix(".py").partition(os.sep)
+            if file.startswith(inside) and rest in ("", "__init__") and name != "__init__" and "." not in name:
+                found.setdefault(prefix + name, bool(rest))
+        return sorted(found.items())
 
 
 def namespace(name: str, folders: list[str]) -> ModuleSpec:

@@ -20,6 +20,8 @@ from upwell._sources import importer, ownership
 
 _MAX_OFFERED_BYTES = 1 << 20
 _OFF_THE_PATH = "*"
+_WRITTEN = "<written>"
+"""In place of a module's name, for a file that the program writes."""
 
 
 class LateModules:
@@ -30,6 +32,7 @@ class LateModules:
         self.taken: dict[str, bytes] = {}
         """Compressed, by file."""
         self._missing: set[str] = set()
+        self._written: set[str] = set()
 
     def source_of(self, name: str, file: str) -> bytes | None:
         """It is an input of the step too, which may outlast what the driver's shard keeps."""
@@ -52,6 +55,15 @@ class LateModules:
             self._take(name, *found, is_recorded=past is not None)
             return spec_from_file_location(name, found[0])
         return self._namespace(name, folders)
+
+    def note_written(self, file: str) -> None:
+        """By one of the program's own steps."""
+        if file not in self._written:
+            self._ask(f"{_WRITTEN}\0{file}\0", b"")
+            self._written.add(file)
+
+    def is_written(self, file: str) -> bool:
+        return file in self._written or bool(self._ask(f"{_WRITTEN}\0{file}\0"))
 
     def _take(self, name: str, file: str, packed: bytes, *, is_recorded: bool) -> None:
         self.taken[file] = packed

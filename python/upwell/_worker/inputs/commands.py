@@ -33,6 +33,7 @@ from upwell._worker.inputs import (
     locations,
     markers,
     outside,
+    own_modules,
     owned,
     repeats,
     room,
@@ -164,6 +165,7 @@ class _Watch:
         changed = [path for path, state in self._before.items() if _state_of(path) != state]
         for path in changed:
             disks.sync(path)
+            own_modules.note_written(os.path.abspath(path))
         outputs = {}
         for stream, descriptor in self._files():
             start, position = self._positions.get(stream, 0), os.lseek(descriptor, 0, os.SEEK_CUR)

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+from collections.abc import Callable
 from typing import Any
 
 from upwell._native import OwnFiles
@@ -23,6 +24,7 @@ _unsynced: dict[bytes | None, set[str]] = {}
 """By task, of which only the latest matters."""
 has_news = False
 """A file has been opened for writing."""
+on_write: Callable[[str], None] | None = None
 
 
 def note(path: Any) -> None:
@@ -30,6 +32,8 @@ def note(path: Any) -> None:
     has_news = True
     with contextlib.suppress(OSError, TypeError, KeyError):  # Another thread may be here too.
         path = os.path.abspath(os.fsdecode(path))
+        if on_write:
+            on_write(path)
         if "/.cache/" not in path and "/__pycache__" not in path:
             if _task() not in _unsynced:
                 _unsynced.clear()

@@ -2,17 +2,20 @@
 
 from __future__ import annotations
 
+import ast
 import os
 import sys
 import zlib
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._process import process
+from upwell._native import Recorder
+from upwell._process import process, thread
+from upwell._recording import recall, record, site_of
 from upwell._sources import importer, ownership, storing
 from upwell._sources.importer import Layer, Manner
 from upwell._sources.late import LateModules
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import made, sites
+from upwell._worker.inputs import made, repeats, sites
 
 if TYPE_CHECKING:
     from types import ModuleType
@@ -51,7 +54,7 @@ def enter(attachment: Attachment) -> None:
             _layers[package.digest] = frozenset(layer.files)
     if _late is None:
         _late, importer.choose = LateModules(program.sources, program.edition), _choose
-        importer.on_load = note_load
+        importer.on_load, made.on_write = note_load, note_written
         sys.meta_path.append(_late)
         for spawner in _SPAWNERS:
             when_imported(spawner, _pass_on_to_children)
@@ -120,5 +123,38 @@ def run_kept(module: ModuleType, file: str) -> bool:
 def _choose(name: str, file: str, manner: Manner) -> bytes | None:
     if manner is not Manner.IMPORT or not _late or not answers_for(file):
         return None
-    source = importer.kept_source(file)
-    return _late.source_of(name, file) if source is None else source
+    if (source := importer.kept_source(file)) is None:
+        source = _late.source_of(name, file)
+    return _as_rewritten(file, source, _late) if source is not None and Recorder.is_recording() else source
+
+
+def _as_rewritten(file: str, first: bytes, late: LateModules) -> bytes:
+    """A file that the program's own steps write is its data, though an earlier run may have left one there.
+
+    Nor has anything run on a source that does not compile. A replay takes what its first run took.
+    """
+    if past := recall(site := site_of("rewritten", file)):
+        return zlib.decompress(past[0])
+    if Recorder.is_replaying() or (thread.run and thread.run.finished) or (now := importer.read(file)) in (None, first):
+        return first
+    if not late.is_written(file) and _compiles(first):
+        trouble = f"imports {file} as this program first had it, though it has changed. `reload` takes the new version."
+        repeats.warn(file, trouble)
+        return first
+    assert now is not None
+    record(site, zlib.compress(now, 1))
+    return now
+
+
+def _compiles(source: bytes) -> bool:
+    try:
+        ast.parse(source)
+    except (SyntaxError, ValueError):
+        return False
+    return True
+
+
+def note_written(file: str) -> None:
+    """A submitted script counts as a driver, whose writes are taken for edits."""
+    if _late and file.endswith(".py") and not process.is_script and ownership.is_own(file, None):
+        _late.note_written(file)
