@@ -23,6 +23,8 @@ A handler of SIGTERM that looked for the worker among the sender's ancestors was
 each of its forks would have had it: a library that handles SIGTERM, and then calls the handler that it found, would end a process that now goes on. That harm was reasoned, and not run.
 The trap of [O17](O17-script-ends-by-signal.md) has since avoided it for scripts. To give that to every worker has not been tried.
 
+[The net](../the-net.md) does not help, since it ends at `exec`. A seccomp filter in each child would see the `kill`, but needs `no_new_privs`, which breaks `sudo`. That was reasoned, and not run.
+
 **Tests.** `tests/bugs/retries/kills_in_one_wait_repeat_calls.py`, `kills_in_one_wait_corrupt_actor.py` and `fresh_inputs_disagree_with_calls.py`,
 `marker_before_a_silent_exit.py`, `native_code_kills_its_own_process.py`, and `tests/test_crashes.py`.
 

@@ -20,9 +20,13 @@ psutil also compares the time at which a process began, so `is_running()` was st
 It named a process that was gone, or a stranger. The stubs for the C library's `kill`, `open`, `openat` and `fopen` now put the present PID in its place, unless a child has that number (`crates/python/src/noise/former_pids.rs`).
 The test is `c_keeps_old_pid.py`. Each such call of a restored process compares a number or a prefix, which was not measured.
 
+## In every call
+
+[The net](../the-net.md) puts the present PID in the place of a former one in each system call that takes one, or a path under `/proc`, however the call is made.
+
 ## Still open
 
-It is stale in any other call of C's, and as a command's bare number: `command_is_given_old_pid.py`. Only a privileged process can choose its PID, which may be taken on the next machine.
+A library that compares it with `getpid` takes its process for a fork. And it is stale as a command's bare number: `command_is_given_old_pid.py`. Only a privileged process can choose its PID, which may be taken on the next machine.
 
 No engine can mend the general case. The kept number is plain memory, and on the next machine it may belong to a process that the actor also has dealings with. A `kill` of that number is then the same system call
 whichever is meant.

@@ -61,5 +61,4 @@ are all that it tells of an operator's `pkill` too, and after that the script mu
 - `perf_event_open` did name the sender. But it needs a ring for each core, since one for all is refused. An image cannot hold those, containers commonly forbid the call, and a service's filter of system calls may
   answer it by killing the process. That would put every script at risk, so it was not built in.
 
-The stubs do not reach a `close` that passes the C library by, as Go's does, and there are none but on x86-64 with glibc. The kernel has no way to pin a descriptor. A seccomp filter could refuse the call, but cannot be lifted, so it would
-refuse that number to every program that the script starts. That was reasoned, and not run. The filter of [W2](W2-dormant-task-repeats-effects.md) can be lifted, but sees only one thread, and has not been tried for this.
+[The net](../the-net.md) now keeps the engine's descriptors from a `close` that passes the C library by, which two more cases of the same test show. Where there is no net, that still closes them.

@@ -52,7 +52,7 @@ when they did, a replay of five calls that used anyio took 5 to 8 s and not 0.2.
 
 ## Still open
 
-The order of a loop's coroutines is not recorded if they are woken by a server in the loop, by a library's socket or thread, or by `add_reader`. A reply that shows it ends the actor: `tests/bugs/reruns/own_loop_is_woken_by_sockets.py`.
+The order of a loop's coroutines is not recorded if they are woken by a server in the loop, by a library's socket or thread, or by `add_reader`. [The net](../the-net.md) notes such a socket, so the actor is saved with its reply, and `tests/bugs/reruns/own_loop_is_woken_by_sockets.py` is right. One that cannot be saved still dies of a reply that shows the order.
 To make a wake-up of each call of a reader was tried. That program's replay then hung, in two runs of two: one read took what two had, and the loop waited for the second. The bytes would have to be recorded too, and they are read by any means.
 
 Nor is it recorded under `uvloop` or `nest_asyncio`, which run their rounds themselves. Nothing has been tried for those. For a loop that an actor's thread runs outside any call, see [R65](R65-calls-hand-work-to-a-threads-loop.md).

@@ -45,9 +45,14 @@ An object keeps the one that it has shown, and no two living objects show the sa
 
 **Cost.** About ten bytes of inputs for each such `repr`. The time was not measured.
 
+## Under the net
+
+[The net](../the-net.md) records the clocks that native code reads, and notices a draw by a bare system call or in a library's own thread. The user's `id()` is noise too, so a number that is worked out from one survives.
+The tests are `actor_replying_with_native_clock_dies.py`, `tests/net/test_clocks.py` and `tests/net/test_noise.py`. Where the first release had no image, each such `id` now costs one.
+
 ## Still open
 
-- A clock that C code reads for itself, or that is read under `unrecorded` (`actor_replying_with_native_clock_dies.py`). `checkpoint="every_call"` avoids it.
+- A clock that is read under `unrecorded` (`actor_replying_with_unrecorded_clock_dies.py`), or by C code where there is no net. `checkpoint="every_call"` avoids it.
   A stub on `clock_gettime` was tried. Every step of MuJoCo, and every call of JAX and Arrow, was then noise, at 60 ms each: they time themselves, and nothing shows that they keep the time to themselves.
   A stub that notes only `CLOCK_REALTIME` was tried next. That program was then right, and MuJoCo, JAX, PyTorch, PyBullet, SQLite and scikit-learn made no noise in twenty calls each.
   But all twenty of Arrow's and of DuckDB's did, where none had. It was left out, since nobody has yet tested what a save at every such call does to their users. It also misses `time` and `gettimeofday`.
@@ -55,4 +60,4 @@ An object keeps the one that it has shown, and no two living objects show the sa
   and put the actor's memory on the disks. It was not kept.
 - An actor that gave out `id`s as keys, and could not be saved with them, goes on with a warning. Its replay has filed the objects under other keys, so an old one finds nothing, or another object.
 - An actor with threads or coroutines has no image with a reply. It gets a pickle, if it can have one and no other call is open. Otherwise it still dies of entropy, or of an address in a call of its own.
-- A pool in an actor that has pickles, or that an earlier task has filled. A draw in a library's own thread, while it is imported, by the system call itself, or anywhere but on x86-64 with glibc. A number that is worked out from an `id`, or from the `repr` of a library's own class, a generator or a lock.
+- A pool in an actor that has pickles, or that an earlier task has filled. A draw while a library is imported, or by `rdrand`. A number that is worked out from a library's own use of `id`, or from the `repr` of its own class, a generator or a lock.

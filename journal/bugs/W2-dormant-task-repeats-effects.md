@@ -46,7 +46,9 @@ The engine must not block SIGSYS itself. Its claims on files did for a while, an
 
 It costs a signal for each system call of such a task, which was not measured. A deep program keeps up to 128 more processes, and more tasks refuse.
 
-## Still open
+## No dormancy without the net
 
-There is no such filter before Linux 5.11, in a sandbox that refuses it, or anywhere but on x86-64 with glibc. A rarer call is still made again there (`tests/bugs/calls/dormant_task_repeats_change_with_no_filter.py`).
-So is every one where there are no stubs either. To keep every worker that has an extension module would end a deep program that uses one for lack of memory. Filters for other processors have not been tried.
+The filter became [the net](../the-net.md), which every worker has, and the kernel's counts and the stubs for `send` went. Before Linux 5.11, in a sandbox that refuses it, and anywhere but on x86-64 with glibc, a rarer call had still been made again.
+There no task is now made dormant, and `upwell status` says so. The test is `tests/bugs/calls/dormant_task_repeats_change_with_no_filter.py`.
+
+**Cost.** On such a machine a deep enough program runs out of memory, where it used to finish.
