@@ -15,4 +15,4 @@ does not compile. Otherwise it warns. A replay takes what its first run took. Th
 **Cost.** A round trip for each `.py` file that a worker writes. Not timed.
 
 **Still open.** A driver's or a submitted script's own write is taken for an edit: `extras/driver_rewrites_a_module_each_round.py`. An audit hook could tell it from another process's. That was not built, since programs that stand in for a person,
-as G450's does, make the edit in the driver, and it is not settled which should win. So is the write of native code, or of a command that does not name the file. A declared task keeps the first version and gives no warning, since it has no tape.
+as G450's does, make the edit in the driver, and it is not settled which should win. So is the write of native code, or of a command that does not name the file. Declared code has no tape, so if it imported a file before the program rewrote that, its re-run takes the new version and may raise `NondeterminismError`.

@@ -188,6 +188,7 @@ def test_a_module_that_a_task_writes_replaces_that_of_an_earlier_run(shared_clus
         ray.get(ray.remote(lambda: {writing} and None).remote())
         late = User.remote()
         uses.append(ray.get(late.use.remote()))
+        assert ray.get(ray.remote(deterministic=True)(lambda: __import__("kernel").SCALE).remote()) == 20
         KERNEL.write_text("SCALE = 300")
         for _, pid in uses:
             os.kill(pid, signal.SIGKILL)

@@ -125,7 +125,9 @@ def _choose(name: str, file: str, manner: Manner) -> bytes | None:
         return None
     if (source := importer.kept_source(file)) is None:
         source = _late.source_of(name, file)
-    return _as_rewritten(file, source, _late) if source is not None and Recorder.is_recording() else source
+    if source is None or not (Recorder.is_recording() or (thread.run and thread.run.deterministic)):
+        return source
+    return _as_rewritten(file, source, _late)
 
 
 def _as_rewritten(file: str, first: bytes, late: LateModules) -> bytes:
@@ -135,7 +137,8 @@ def _as_rewritten(file: str, first: bytes, late: LateModules) -> bytes:
     """
     if past := recall(site := site_of("rewritten", file)):
         return zlib.decompress(past[0])
-    if Recorder.is_replaying() or (thread.run and thread.run.finished) or (now := importer.read(file)) in (None, first):
+    is_past = Recorder.is_recording() and (Recorder.is_replaying() or (thread.run and thread.run.finished))
+    if is_past or (now := importer.read(file)) in (None, first):
         return first
     if not late.is_written(file) and _compiles(first):
         trouble = f"imports {file} as this program first had it, though it has changed. `reload` takes the new version."
