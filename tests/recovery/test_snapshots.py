@@ -178,7 +178,7 @@ def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_
             self.readings = []
 
         def read(self):
-            self.readings.append(ctypes.CDLL(None).clock())
+            self.readings.append(time.time_ns.__wrapped__())
             return self.readings
 
         def reference(self):

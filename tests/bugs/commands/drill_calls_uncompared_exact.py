@@ -1,5 +1,5 @@
 # Bug O8: fixed.
-"""Two actors draw noise from C code, so a replay changes their state. One is async and one has a thread, so `upwell
+"""Two actors read a clock unseen, so a replay changes their state. One is async and one has a thread, so `upwell
 run --drill` compares nothing of them, reports "exact" and exits with 0. It must not say that of an actor whose state
 came back different."""
 
@@ -8,11 +8,11 @@ import re
 from _tools import *
 
 PROGRAM = """
-    import ctypes, os, threading, time
+    import os, threading, time
     import upwell as ray
 
     def move(self, name, step):
-        self.position += ctypes.CDLL(None).clock()
+        self.position += time.time_ns.__wrapped__() // 1000 % 10**9
         trace = os.open("trace", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         os.write(trace, f"{name} {step} {self.position}\\n".encode())
         os.close(trace)

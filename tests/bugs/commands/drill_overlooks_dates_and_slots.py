@@ -1,5 +1,5 @@
 # Bug O8: fixed.
-"""Actors keep noise from C code in a date, a set of pairs and an object with slots, so a replay changes their state.
+"""Actors keep an unrecorded time in a date, a set of pairs and an object with slots, so a replay changes their state.
 `upwell run --drill` looks into none of those, and reports "exact". It should say that each differed, and only those.
 It also fails if `UPWELL_KEY_FILE` names the key of the user's own cluster."""
 
@@ -15,11 +15,11 @@ SHAPES = """
             self.x = x
 """
 PROGRAM = """
-    import ctypes, datetime, pathlib, threading, upwell
+    import datetime, pathlib, threading, time, upwell
     from shapes import Point
 
     def noise():
-        return ctypes.CDLL(None).clock()
+        return time.time_ns.__wrapped__() // 1000 % 10**9
 
     def steady(_):
         return datetime.date(2020, 1, 1), {(1, 2), (3, 4)}, Point(1), pathlib.Path("a"), threading.Lock(), iter([1])
