@@ -25,6 +25,7 @@ from upwell._worker.snapshots.machines import check_snapshot
 if TYPE_CHECKING:
     from upwell._native import Session
     from upwell._worker.actors import HostedActor
+    from upwell._worker.snapshots.cuts import Cuts
 
 
 class Round(NamedTuple):
@@ -47,6 +48,8 @@ _ACTOR_ROUNDS = (
 
 class Probe:
     """Stands between a worker and two methods of its session."""
+
+    cuts: Cuts
 
     def __init__(self, session: Session, folder: str) -> None:
         self._session = session
@@ -110,7 +113,7 @@ class Probe:
             if (kills_node := _TASK_ROUNDS[number].kills_node or not run.may_crash) and self._shelters_anyone():
                 return
             self._next_round[run.label] = number + 1
-            if self._logbook.claim(run.label, number):
+            if self._claim(run.label, number):
                 self._die(run.label, run, run.id, _claimed(run, results), kills_node)
 
     @unrecorded()
@@ -118,17 +121,28 @@ class Probe:
         subject = actor.cls.__name__
         if actor.settings.keeps_no_history:
             return
-        if self._calls == 0 and (before := self._logbook.read(actor.id)) is not None:
-            self._logbook.discard(actor.id)
-            self._compare(subject, run, before, _look_into(actor))
+        self._look_back(actor, run)
         while (due := self._due(subject)) and self._calls >= due[0].calls:
             if (kills_node := due[0].kills_node or not run.may_crash) and self._shelters_anyone():
                 break
             number = self._next_round.get(subject, 0)
             self._next_round[subject] = number + 1
-            if self._logbook.claim(subject, number):
+            if self._claim(subject, number):
                 self._die(subject, run, actor.id, _look_into(actor), kills_node)
+            self._look_back(actor, run)  # It may have come back from a cut just now.
         self._calls += 1
+
+    def _look_back(self, actor: HostedActor, run: Run) -> None:
+        if self._calls == 0 and (before := self._logbook.read(actor.id)) is not None:
+            self._logbook.discard(actor.id)
+            self._compare(actor.cls.__name__, run, before, _look_into(actor))
+
+    def _claim(self, subject: str, number: int) -> bool:
+        """No cut follows one that succeeds, since a process that went on from there would die again."""
+        self.cuts.pause()
+        if not (is_claimed := self._logbook.claim(subject, number)):
+            self.cuts.carry_on()
+        return is_claimed
 
     def _compare(self, subject: str, run: Run, before: dict[str, Likeness], after: dict[str, Likeness]) -> None:
         if not before or not after:

@@ -69,6 +69,8 @@ class Worker:
 
             self._orders = self._probe = probe.Probe(self._session, drill)
         self.snapshots = Snapshotter(self._session)
+        if self._probe:
+            self._probe.cuts = self.snapshots.cuts
         self.policy = CheckpointPolicy(self.snapshots, self._probe)
         interruptions.listen(self._performer)
 
