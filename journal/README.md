@@ -182,7 +182,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G172](bugs/G172-options-keep-the-callers-dict.md): `options()` kept its caller's dict.
 - [G173](bugs/G173-join-drops-an-unread-imap.md): `Pool.join()` dropped the work of an `imap` that nobody read.
 - [G175](bugs/G175-join-read-on-in-an-imap.md): `Pool.join()` hung or raised, as it read on in an `imap`'s input.
-- [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay. **Still open, in whole or in part.**
+- [G240](bugs/G240-actor-ran-a-library.md): an actor that had run Tune, or Dask on Ray, died in its replay.
 - [G294](bugs/G294-ping-overtakes-borrow.md): `get_if_exists` still returned an actor that then ended.
 - [G331](bugs/G331-executor-hides-noise.md): an actor that had used an `Executor` was not saved after noise.
 - [G332](bugs/G332-equal-functions-fill-a-worker.md): a worker kept 256 copies of what a function had captured.

@@ -14,7 +14,8 @@ They share its limits: an actor with threads of its own needs a pickle.
 
 **Cost.** A checkpoint for each such call. Not measured.
 
-**Still open.** Libraries that are installed outside `site-packages` count as the user's own code, and so do their threads. Such an actor still dies after Tune: `tests/bugs/extras/actor_has_run_tune_from_another_folder.py`.
+**Later.** Libraries that are installed outside `site-packages` count as the user's own code, and so do their threads. Such an actor still died after Tune: `tests/bugs/extras/actor_has_run_tune_from_another_folder.py`.
+It has come back since actors with threads have had [cuts](../state-with-outputs.md), and the net has been on.
 To count Ray's own folder as a library was tried. That helped only if the packages that it uses were in `site-packages`, and was undone.
 
 A death in the middle of `fit` raises, as [the guide](../../docs/ray-libraries.md) says. One in the middle of Dask's graph gave a warning that calls were left out, and the actor went on (one run).

@@ -1,6 +1,5 @@
-# Bug G240: open.
-# Symptom: "Runner.tune was run again after a failure"
-"""An actor has run `Tuner.fit`, and Ray is installed outside `site-packages`. Its node dies, and so does the actor."""
+# Bug G240: fixed.
+"""An actor has run `Tuner.fit`, and Ray is installed outside `site-packages`. Its node died, and so did the actor."""
 
 from _tools import *
 
