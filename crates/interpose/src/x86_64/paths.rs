@@ -50,8 +50,9 @@ pub fn set_folders(folders: &[&[u8]]) {
     FOLDERS.get_or_init(|| folders.iter().map(|folder| [folder, &b"/"[..]].concat()).collect());
 }
 
+/// A library counts wherever it lies, since the loader maps it, and no record of reads would cover that.
 pub fn is_installed(path: &std::ffi::CStr) -> bool {
-    place_of(path.as_ptr().expose_provenance()) == Place::Installed
+    place_of(path.as_ptr().expose_provenance()) == Place::Installed || path.to_bytes().ends_with(b".so")
 }
 
 /// `path` is an address that a program has given.
