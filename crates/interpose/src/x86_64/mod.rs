@@ -102,7 +102,9 @@ pub fn set_claimed(is_claimed: bool) -> bool {
 /// Returns the one that the thread had before.
 pub fn set_excuse(excuse: Excuse) -> Excuse {
     let thread = Thread::current();
-    thread.is_in_handler.set(false); // No handler calls this, but one may have left by a jump.
+    if thread.selector.load(SeqCst) == thread::BLOCK {
+        thread.is_in_handler.set(false); // Only a hook calls this from a handler, but one may have left by a jump.
+    }
     thread.excuse.replace(excuse)
 }
 
