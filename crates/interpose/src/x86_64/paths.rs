@@ -28,7 +28,7 @@ const MACHINES: &[&str] = &[
 /// These lie within those, and are not.
 const CHANGING: &[&str] = &["/usr/src/", "/usr/tmp/", "/proc/sys/kernel/random/"];
 const PACKAGES: &[&str] = &["/site-packages/", "/dist-packages/"];
-const CODE: &[&str] = &[".py/", ".pyc/", ".so/"];
+const CODE: &[&str] = &[".py/", ".pyc/"];
 const SINKS: &[&str] = &["/dev/null/", "/dev/zero/"];
 
 static FOLDERS: OnceLock<Vec<Vec<u8>>> = OnceLock::new();
@@ -52,7 +52,12 @@ pub fn set_folders(folders: &[&[u8]]) {
 
 /// A library counts wherever it lies, since the loader maps it, and no record of reads would cover that.
 pub fn is_installed(path: &std::ffi::CStr) -> bool {
-    place_of(path.as_ptr().expose_provenance()) == Place::Installed || path.to_bytes().ends_with(b".so")
+    place_of(path.as_ptr().expose_provenance()) == Place::Installed || is_library(path.to_bytes())
+}
+
+/// Its name may end with a version.
+fn is_library(path: &[u8]) -> bool {
+    path.rsplit(|byte| *byte == b'.').find(|part| !part.iter().all(u8::is_ascii_digit)) == Some(b"so")
 }
 
 /// `path` is an address that a program has given.
@@ -77,7 +82,8 @@ fn judge(path: &mut [u8]) -> Place {
     let is_in = |folders: &[&str]| is_absolute && folders.iter().any(|it| path.starts_with(it.as_bytes()));
     let is_given = || FOLDERS.get().is_some_and(|folders| folders.iter().any(|it| path.starts_with(it)));
     let is_package = || PACKAGES.iter().any(|it| path.windows(it.len()).any(|part| part == it.as_bytes()));
-    let is_code = || CODE.iter().any(|it| path.ends_with(it.as_bytes()));
+    let is_code =
+        || CODE.iter().any(|it| path.ends_with(it.as_bytes())) || path.strip_suffix(b"/").is_some_and(is_library);
     if is_in(SINKS) {
         Place::Sink
     } else if (is_in(MACHINES) && !is_in(CHANGING)) || is_given() || is_package() {
@@ -134,6 +140,7 @@ mod tests {
             [Place::Sink, Place::Empty, Place::Relative, Place::Code]
         );
         assert_eq!(place(&format!("/usr/{}", "a/".repeat(500))), Place::Installed);
+        assert_eq!(["/a/b.so", "/a/b.so.1.2", "/a/b.so.txt"].map(place), [Place::Code, Place::Code, Place::Elsewhere]);
         assert_eq!(place_of(8), Place::Elsewhere);
     }
 }
