@@ -328,7 +328,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R111](bugs/R111-method-that-locks-ran-without-turns.md): a threaded actor died in its replay because its method took a lock.
 - [R112](bugs/R112-moved-caller-waits-for-its-open-call.md): a caller that had moved could not call an actor at which its last call was still open.
 - [R113](bugs/R113-thread-given-another-error.md): an actor's thread was given another ref's error in its replay.
-- [R114](bugs/R114-overlapping-call-uses-up-its-retries.md): an actor died for good when an overlapping call used up its retries.
+- [R114](bugs/R114-overlapping-call-uses-up-its-retries.md): an actor died for good when an overlapping call used up its retries. **Still open, in whole or in part.**
 - [R115](bugs/R115-cancelled-call-that-a-thread-acted-on.md): a plain actor's replay left out a cancelled call on which its thread had acted.
 - [R116](bugs/R116-finalizer-calls-in-another-method.md): an actor died in its replay because a finalizer's call fell in another method. **Still open, in whole or in part.**
 - [R130](bugs/R130-alarm-was-not-replayed.md): an actor whose time limit had been reached died in its replay.

@@ -13,7 +13,9 @@ Its error said that the actor went on as if it had not been called. The replay l
 
 **Cost.** None for a call. Until its next checkpoint such an actor also goes on if it differs for another reason. The formats changed.
 
-**Later.** After a kill it now comes back from its [cuts](../state-with-outputs.md) with that call in it, unless [no cut can be had](R540-no-cut-can-be-had.md) or the call itself keeps crashing it. Before that its state disagreed with the replies that had shown that call: `tests/bugs/retries/replies_have_shown_a_call_that_is_left_out.py` for threads, and `killed_call_is_replayed_as_far_as_it_was_seen.py` for coroutines.
+**Still open.** Its state then disagrees with the replies that had shown that call: `tests/bugs/retries/replies_have_shown_a_call_that_is_left_out.py` for threads, and `killed_call_is_replayed_as_far_as_it_was_seen.py` for coroutines.
 
 **Tried.** If an async actor's worker was killed and a later call had been answered, the call was replayed as far as its turns went, and cancelled there. Twenty kills amid calls that slept, held a lock, awaited a ref or yielded then gave no number twice.
 But it caused [R284](R284-killed-call-was-cancelled-in-its-replay.md), and was undone. The call would have to end without cancelling what it awaits, and before its last turn. Nothing was tried for threads, which cannot be cancelled.
+
+To bring the failed call back with its actor's [cut](../state-with-outputs.md), and cancel it there, made both programs right. It brought R284 back in the same two ways, and was undone too.

@@ -1,6 +1,7 @@
-# Bug R114: fixed.
+# Bug R114: open.
+# Symptom: "got 3, expected"
 """An async actor's call has no retries, and its worker is killed after another reply has shown what it did. The
-actor went on without that call, and gave one number twice. It should give the next, and have the call's lock free."""
+actor goes on without that call, and gives one number twice. It should give the next, and have the call's lock free."""
 
 import asyncio
 

@@ -1,6 +1,7 @@
-# Bug R114: fixed.
+# Bug R114: open.
+# Symptom: "got 3, expected"
 """A threaded actor's call has no retries. Its worker is killed after another reply has shown what it did. The
-actor went on without that call, and gave one number twice. It should give the next."""
+actor goes on without that call, and gives one number twice. It should give the next."""
 
 from harness import *
 

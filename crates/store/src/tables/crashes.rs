@@ -92,12 +92,7 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     // Of several that were running, none is known to have died of its inputs.
     let may_blame_inputs = is_own_doing && steps.len() == 1;
     for (index, outputs) in steps {
-        let stays_in_cut = !is_own_doing && d.tables.job(id).is_some_and(|job| job.spec().is_concurrent());
-        let has_chain = d.tables.job(id).is_some_and(|job| job.current_chain().is_some());
         strike(d, StepId { job: id, index }, outputs, may_blame_inputs);
-        if stays_in_cut && has_chain {
-            cuts::keep_current(d.tables, id);
-        }
     }
 }
 

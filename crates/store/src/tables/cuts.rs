@@ -100,13 +100,6 @@ pub(super) fn uncover(tables: &mut Tables, id: TaskId) {
     }
 }
 
-/// A call that overlapped others has had no retry left when its worker was killed. It has failed, but other replies may
-/// have shown its work, which only the chain can keep. So it is restored with the rest, and interrupted if it can be.
-pub(super) fn keep_current(tables: &mut Tables, id: TaskId) {
-    let annex = tables.jobs.get_mut(&id).and_then(|job| job.annex.as_mut());
-    annex.into_iter().flat_map(|annex| &mut annex.chain).for_each(|chain| chain.is_current = true);
-}
-
 pub(super) fn discard(tables: &mut Tables, id: TaskId) {
     if let Some(chain) = tables.jobs.named(id).annex.as_mut().and_then(|annex| annex.chain.take()) {
         tables.objects.release_gradually(chain.holds(), tables.release_ration());
