@@ -163,8 +163,10 @@ pub fn handle_path(call: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> 
     let Some(tape) = is_logged_kind.then(logging_tape).flatten() else {
         if is_change && HAS_STEPS.load(Relaxed) {
             // What it writes may come of what earlier calls were given by the tape.
-            upwell_interpose::note(call);
             let tapes: Vec<_> = state().steps.values().filter(|it| !it.is_unlogged).map(|it| it.tape).collect();
+            if !tapes.is_empty() {
+                upwell_interpose::note(call);
+            }
             // A replay that still has changes ahead met no such call at this point the first time.
             tapes.into_iter().filter(|tape| tape.is_past_changes()).for_each(|tape| stop_logging(Some(tape.step)));
         } else if !matches!(kind, ByPath::Ask { .. }) && (is_logged_kind || !calls::only_looks(call)) {
@@ -262,7 +264,7 @@ fn open(tape: Tape, call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
                 if is_new {
                     super::note_own(path);
                 }
-                return Some(adopt(tape, call, session, &paths));
+                return Some(adopt(tape, session, &paths));
             }
             Past::Unlogged => return (note_unlogged_use(path), None).1,
             Past::Abandoned => {}
@@ -294,18 +296,15 @@ fn open(tape: Tape, call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
     unsafe { libc::getrandom(token.as_mut_ptr().cast(), token.len(), 0) };
     let (token, stamp) = (u64::from_ne_bytes(token), sessions::stamp_of(&metadata));
     tape.record(site, &Entry::Opened { token, is_new, stamp, place: sessions::place_of(path) });
-    Some(adopt(tape, &call, Session::new(tape, path.into(), token, flags, result as RawFd), &paths))
+    Some(adopt(tape, Session::new(tape, path.into(), token, flags, result as RawFd), &paths))
 }
 
-fn adopt(tape: Tape, call: &Syscall, session: Session, paths: &[PathBuf]) -> i64 {
+fn adopt(tape: Tape, session: Session, paths: &[PathBuf]) -> i64 {
     if session.is_writable() {
         note_change(tape, paths);
     }
-    // The file may stay open when its step has ended, and then only an image would do.
     if session.is_author() {
         upwell_interpose::mark_as_recorded(session.descriptor(), true);
-    } else if session.is_writable() {
-        upwell_interpose::note(call);
     }
     let (mut state, descriptor) = (state(), session.descriptor());
     state.sessions.insert(descriptor, Some(session));

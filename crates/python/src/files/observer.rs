@@ -16,6 +16,7 @@ impl Observer for Files {
         let result = match calls::by_path(call) {
             None => native::handle_descriptor(call, is_stand_ins),
             Some(_) if is_stand_ins => None,
+            Some((_, arguments)) if arguments.iter().all(|it| is_machines(call, *it)) => None,
             Some((kind, arguments)) => handle_path(call, kind, arguments),
         };
         result.map_or(Verdict::Unknown, Verdict::Answer)
@@ -26,6 +27,16 @@ impl Observer for Files {
     }
 
     fn after(&self, _call: &Syscall, _result: i64) {}
+}
+
+/// The C library opens such files with its allocator's lock held, so nothing that allocates or locks may come before this.
+fn is_machines(call: &Syscall, argument: PathArgument) -> bool {
+    let mut buffer = [0; libc::PATH_MAX as usize];
+    argument.read(call, &mut buffer).is_some_and(|path| {
+        [&b"/proc/sys/"[..], b"/sys/", b"/proc/self/maps", b"/proc/stat", b"/proc/meminfo", b"/etc/"]
+            .iter()
+            .any(|start| path.to_bytes().starts_with(start))
+    })
 }
 
 fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Option<i64> {
