@@ -23,6 +23,7 @@ import pytest
 
 import upwell
 from support import on_node, run_upwell, until
+from upwell._worker.inputs import made
 from upwell._worker.snapshots import open_files, writing
 
 OFTEN = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.2"}}
@@ -194,6 +195,20 @@ def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_
     upwell.kill(first)
     idle_testbed.kill_node(node)
     assert [upwell.get(racer.read.remote())[:3] for racer in others] == [seen[racer] for racer in others]
+
+
+def test_an_image_whose_files_cannot_be_synced_holds_up_neither_the_next_nor_a_reply(testbed, tmp_path):
+    def fail_once(_self):
+        def sync(_paths):
+            made.sync = real
+            raise FileNotFoundError
+
+        real, made.sync = made.sync, sync
+
+    simulator = Simulator.options(checkpoint="snapshot").remote(tmp_path)
+    upwell.get(simulator.__ray_call__.remote(fail_once))
+    for _ in range(3):
+        upwell.get(simulator.__ray_call__.remote(lambda _: ctypes.CDLL(None).getppid() + id(object())), timeout=30)
 
 
 def test_a_thread_that_is_started_after_a_snapshot_is_not_taken_for_its_writer(testbed):

@@ -91,8 +91,8 @@ pub fn reap(child: libc::pid_t) -> io::Result<(i32, Duration)> {
 }
 
 pub fn kill(child: libc::pid_t) {
-    // SAFETY: it touches no memory.
-    unsafe { libc::kill(child, libc::SIGKILL) };
+    // SAFETY: it touches no memory. The C library's `kill` would be caught, and taken for the program's own.
+    _ = unsafe { syscall(libc::SYS_kill, [child as usize, libc::SIGKILL as usize]) };
 }
 
 /// Sets the signals that this thread blocks, even those that the C library reserves, and gives the mask that it had.

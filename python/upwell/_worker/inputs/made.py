@@ -64,7 +64,11 @@ def in_use() -> set[str]:
 
 
 def _open_paths() -> set[str]:
-    return {os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in os.listdir("/proc/self/fd")}
+    paths = set()
+    for descriptor in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):  # Another thread may close it meanwhile.
+            paths.add(os.readlink(f"/proc/self/fd/{descriptor}"))
+    return paths
 
 
 def unsynced() -> set[str]:

@@ -449,7 +449,6 @@ class Snapshotter:
                 _await_image(outcome[0])
             # An image that needs a map's file keeps its fallback, since the next call may remove that.
             is_unrepeatable = bool(actor and actor.is_replying and not self.open_files.maps)
-            self.capturer.begin(is_in_step=run is not None, is_unrepeatable=is_unrepeatable)
             resources = process.actor.resources if process.actor else run.resources if run else {}
             paths = made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place()
             carried = sorted(made.in_use().intersection(OwnFiles.carried())) if files else []
@@ -459,7 +458,13 @@ class Snapshotter:
             header = header_of(subject, needed, wanted, lists_made=is_task_or_script(), files=files)
             is_awaited = self._is_for_noise or bool(self.cuts.ident or (actor and actor.is_replying))
             work = self._writing, *outcome, header, needs, made.unsynced(), run, is_awaited
-            _thread.start_new_thread(self._write, work)
+            # From here it must be ended whatever happens, or the next reply that needs an image would wait for ever.
+            self.capturer.begin(is_in_step=run is not None, is_unrepeatable=is_unrepeatable)
+            try:
+                _thread.start_new_thread(self._write, work)
+            except RuntimeError:
+                self.capturer.end(None, None)
+                raise
             self._is_writing = True
         if self.open_files.maps or (run and is_task_or_script() and self._scratch.has_native(run)):
             Noise.set_holds_lock(True)
@@ -523,8 +528,7 @@ class Snapshotter:
         self._performer.act_for(NO_STEP)  # So its requests enter no history.
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:
-            made.sync(unsynced)
-            cost_s, is_whole = writing.finish(writer, file, header, refs, needs, is_awaited=is_awaited)
+            cost_s, is_whole = writing.finish(writer, file, header, refs, needs, unsynced, is_awaited=is_awaited)
             self._pace.note_cost(cost_s + time.thread_time(), is_whole=is_whole)
         except SessionLost:
             pass

@@ -9,6 +9,7 @@ import time
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _errors, _native
+from upwell._worker.inputs import made
 from upwell._worker.snapshots import references
 from upwell._worker.snapshots.machines import Machines, Needs
 
@@ -91,12 +92,14 @@ class Writing:
         header: Header,
         refs: list[ObjectRef[Any]],
         needs: Needs,
+        unsynced: set[str],
         *,
         is_awaited: bool,
     ) -> tuple[float, bool]:
         """Returns what it has cost, and whether it was whole."""
         base, is_sent = self.base, False
         try:
+            made.sync(unsynced)
             name = base.ref if base else self._name_base(writer, header, is_awaited)
             written = writer.wait()
             is_whole = base is None
