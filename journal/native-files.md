@@ -47,5 +47,7 @@ Tasks whose workers were killed three to six times, against the first release:
 **A repeat that was not traced.** `threaded_actor_reopens_a_locked_file.py` once had five rows for four, in about twenty runs. A change by any other thread then ended logging for the whole process, even amid a replay, which could do that.
 It now ends it only for steps that are running live. Thirteen runs since were right, which proves little.
 
+**Two costs that tests caught.** To count a writable `open` as noise gave HDF5's probe an image in every call ([R96](bugs/R96-harmless-calls-each-saved.md)). So did reading the boot's ID for each file, which looked like the actor's own unrecorded read.
+
 **A deadlock.** The save ahead of a write first waits for any cut that is due, and a cut needs the interpreter's lock, which h5py holds. Those two tasks hung in three runs of three. The lock is now given up for that wait alone.
 So another thread may run while a library thinks that it has the lock, though only in a job that takes cuts.

@@ -9,6 +9,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{process, thread};
 
@@ -86,8 +87,18 @@ pub fn place_of(path: &Path) -> Place {
     };
     let folder = path.parent().unwrap_or(path);
     let is_served = rustix::fs::statfs(folder).is_ok_and(|it| SERVED.contains(&it.f_type));
-    let boot = || Site::of(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()).0;
     Place { file: identity(path), folder: identity(folder), boot: if is_served { 0 } else { boot() } }
+}
+
+/// It is read once in each process, since an actor's call that reads a file unseen is given a checkpoint.
+fn boot() -> u64 {
+    static READER: AtomicU32 = AtomicU32::new(0);
+    static BOOT: AtomicU64 = AtomicU64::new(0);
+    if READER.load(SeqCst) != process::id() {
+        BOOT.store(Site::of(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()).0, SeqCst);
+        READER.store(process::id(), SeqCst);
+    }
+    BOOT.load(SeqCst)
 }
 
 /// Whether what was done there the first time is still in effect.
