@@ -160,7 +160,9 @@ fn handle_unknown(call: &Syscall, effect: Effect, thread: &Thread) -> Duties {
         Excuse::Inputs if !is_change() => return 0,
         Excuse::Inputs | Excuse::None => {}
     }
-    BEFORE_OUTSIDE_CHANGE.get().filter(|_| is_change()).inspect(|hook| hook());
+    // For glibc's `fork` it has been called already.
+    let is_fork = call.number == libc::SYS_clone && call.arguments[0] & libc::CLONE_VM as usize == 0;
+    BEFORE_OUTSIDE_CHANGE.get().filter(|_| is_change() && !is_fork).inspect(|hook| hook());
     NOTE
 }
 
