@@ -357,6 +357,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R352](bugs/R352-joblib-moved-a-seeded-generator.md): a replay moved a generator that another thread had seeded during joblib's work.
 - [R354](bugs/R354-pause-with-an-empty-handler.md): an actor that an empty handler had woken from `signal.pause()` hung in its replay.
 - [R511](bugs/R511-cut-interrupts-a-poll.md) · [R540](bugs/R540-no-cut-can-be-had.md): an actor that can have no cut is replayed. **Still open, in whole or in part.**
+- [R600](bugs/R600-fork-hung-in-a-replay.md): an async actor hung as it forked in its replay.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.
