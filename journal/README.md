@@ -202,7 +202,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K10](bugs/K10-writer-known-by-its-id.md): an actor stopped taking images.
 - [K11](bugs/K11-actors-on-real-libraries.md): ordinary open files and connections kept an actor from having images.
 - [K12](bugs/K12-library-keeps-a-locked-file.md): an actor whose library keeps a locked file died in its replay. **Still open, in whole or in part.**
-- [K13](bugs/K13-async-actor-on-a-socket.md): an async actor that read a socket died in its replay. **Still open, in whole or in part.**
+- [K13](bugs/K13-async-actor-on-a-socket.md) · [K512](bugs/K512-image-stays-under-way.md): an async actor that read a socket died in its replay. **Still open, in whole or in part.**
 - [K14](bugs/K14-first-write-took-an-image.md): an actor's first write to a file made its reply wait for an image.
 - [K20](bugs/K20-trial-kept-a-lock.md): the trial of an image kept the actor's locks.
 - [K21](bugs/K21-resource-limits.md): a restored actor had lost its resource limits.

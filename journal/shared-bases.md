@@ -26,10 +26,3 @@ Five siblings after 100 calls each, before images carried the engine. One run, b
 **What is left.** A counter's later images are about 1.1 MB, since they have whole pages, where a new base against the reference would be 0.05 and take a quarter longer. For the simulator the two are the
 same size, so nothing was changed. An actor with locked files has no reference, since the process waits for its writer. Two nodes' templates have different addresses, so each node has its own.
 A worker keeps the reference of its last chain, so that its next task need not make one. That object stays until the worker ends or needs another.
-
-## A hang of the main job, which was first laid at this door
-
-After a node's death one run in three ended with simulators that never answered. It was not the references. The thread that sees an image to the node first syncs the job's files, and listed the open ones with
-`realpath`, which raises if another thread closes one meanwhile (453 times in 3,938 beside a thread that only does that). That was ahead of the `finally` which tells the node, so the image stayed under way for ever.
-The writer was then killed by the C library's `kill`, which the net took for the program's. So the next reply needed an image, and waited for that one. All three are mended. The exception itself was not seen in the
-stuck worker: it is inferred from one counted failure, an open file and no thread.
