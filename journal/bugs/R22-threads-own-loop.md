@@ -56,3 +56,6 @@ The order of a loop's coroutines is not recorded if they are woken by a server i
 To make a wake-up of each call of a reader was tried. That program's replay then hung, in two runs of two: one read took what two had, and the loop waited for the second. The bytes would have to be recorded too, and they are read by any means.
 
 Nor is it recorded under `uvloop` or `nest_asyncio`, which run their rounds themselves. Nothing has been tried for those. For a loop that an actor's thread runs outside any call, see [R65](R65-calls-hand-work-to-a-threads-loop.md).
+
+**It has come back with [cuts](../state-with-outputs.md).** `own_coroutines_wake_in_another_order.py` failed in 3 runs of 45 with them, and in none of 68 with them turned off. Its actors have sockets and children, so most of their cuts
+are refused, and they are replayed. Why that replay now differs is not known. A cut's pause or its signal may expose a wake-up that is not recorded. To pin it to one core made it no more frequent in one trial, and 3 of 8 in another.

@@ -1,4 +1,5 @@
-# Bug R22: fixed.
+# Bug R22: open, now and then.
+# Symptom: "Judge.watch was run again after a failure, and its reply was different"
 """An actor's call runs coroutines in a loop of its own, and replies with the order in which they woke. After a node
 kill they wake in another, and the actor is dead for good. It should go on, and so should one with several such calls
 under way."""
