@@ -83,6 +83,8 @@ A cut would do in a few milliseconds. But one that is refused lets the output go
 - **The detours for locked files** make the program's `write` and `fcntl` from the engine's code, which the net does not see. It showed as `np.save` turning noisy after a first command: the net had missed a `dup`. They now use libc's own `syscall`.
 - **A worker died of SIGSYS in one cut of about 5,000.** A hook's thread could be stopped an instant before its selector was opened, and the return from that stop was caught with SIGSYS blocked.
 - **A restore failed on a descriptor that was gone.** It seems that the collector had closed a database between the listing of open files and the image. It is now off meanwhile, and the test that showed it passes.
+- **The wait ahead of a change [deadlocked in `fork`](bugs/R600-fork-hung-in-a-replay.md).** It was taken for granted that no change is made with a lock of `malloc` held.
+- **The engine's own `kill` of an image's writer was noise,** since that function has no thunk. It helped to hang the main job after a death. The list of thunks is kept by hand, and nothing checks it against the engine's imports.
 - **Tests that needed a replay to differ** had used a C clock, or a file under `unrecorded`. Neither differs any more.
 
 ## What went, and what is left

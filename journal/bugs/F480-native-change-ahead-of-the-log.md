@@ -18,4 +18,4 @@ Had the node died then, the parent would have drawn another.
 - What the step itself has drawn since its last output is not saved first: `tests/bugs/files/native_change_rests_on_an_unsaved_draw.py`. The hook could send the tape too. But a library that reads a clock between
   two writes would then wait for a save at each, and that has not been measured.
 - No cut is taken ahead of each change, so those since the last output are made again. A cut needs the GIL, which the changing thread may hold.
-- For that reason an actor that takes cuts does not wait at all if the thread holds the GIL. Nor does a signal's handler, which may have interrupted the session.
+- For that reason an actor that takes cuts does not wait at all if the thread holds the GIL. Nor does a signal's handler, which may have interrupted the session, nor a write to standard error, nor a `fork` that passes the C library by: see [R600](R600-fork-hung-in-a-replay.md).

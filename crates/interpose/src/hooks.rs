@@ -41,6 +41,8 @@ pub fn set_observer(observer: &'static dyn Observer) {
 }
 
 /// It is called ahead of each call that another process might notice, unless that is claimed or the observer accounts for it.
+///
+/// This one may allocate. For a `fork` it is called before that takes its locks, and for standard error not at all.
 pub fn set_before_outside_change(hook: fn()) {
     BEFORE_OUTSIDE_CHANGE.get_or_init(|| hook);
 }

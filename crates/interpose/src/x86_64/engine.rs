@@ -12,7 +12,7 @@ use super::sys::{self, PAGE_BYTES};
 use super::{libraries, thread};
 
 /// None has over seven arguments or calls back. Those for signals, threads and processes must be caught, and are not here.
-const FUNCTIONS: &str = "accept4 bind chdir clock clock_gettime clock_nanosleep close closedir connect copy_file_range \
+const FUNCTIONS: &str = "accept4 bind chdir chmod clock clock_gettime clock_nanosleep close closedir connect copy_file_range \
     dup2 dup3 epoll_create1 epoll_ctl epoll_wait eventfd fchmod fchown fcntl fdatasync fdopendir flock fstat64 fstatat64 \
     fsync ftruncate64 futimens getcwd getpid getrandom getrusage getsockname getsockopt gettid ioctl isatty linkat listen \
     lseek64 lstat64 madvise mincore mkdir mmap mmap64 mprotect mremap msync munmap nanosleep open open64 openat64 opendir \

@@ -124,7 +124,9 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
         let before_repeatable = || {
             if !call.is_claimed && observed == Verdict::Unknown {
                 report::count_one();
-                BEFORE_OUTSIDE_CHANGE.get().inspect(|hook| hook());
+                // `malloc` complains of a damaged heap there, with a lock that the hook may need.
+                let is_to_standard_error = call.arguments[0] as c_int == libc::STDERR_FILENO;
+                BEFORE_OUTSIDE_CHANGE.get().filter(|_| !is_to_standard_error).inspect(|hook| hook());
             }
         };
         let duties = match (observed, descriptors::judge(call, before_repeatable)) {
