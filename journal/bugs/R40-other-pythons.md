@@ -37,6 +37,7 @@ Later the tests of recovery were run on these, which `make test-pythons` now doe
 | 3.14 | `itertools.count` could not be sent or checkpointed | Python no longer pickles it. We do |
 | 3.10 | A categorical column could not be unpickled, wherever it was sent | That Python has pandas 2, which loads no state without its attributes. We had left out the empty ones |
 | 3.10 | A closed conversation that was read by `makefile()` was sent again in a replay | A text file asks for its descriptor there, which we took for a use that cannot be followed |
+| 3.10 | A pickled actor that had loaded PyTorch died in its restore | conda-forge's brings gmpy2 2.3.0, whose `mpc` says that it is of `builtins`. Its reducer in `copyreg` was taken for the user's, and saved. Such a class is now left out |
 | 3.10 | [K357](K357-pickle-of-a-thread-crashes-python.md) | |
 | Mixed | A driver of another minor version crashed the workers | Nodes have their version as a label, and in their folders. A driver, a new node and a folder are checked against it |
 

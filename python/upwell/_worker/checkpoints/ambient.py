@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import builtins
 import contextlib
 import functools
 import importlib
 import importlib.util
 import os
 import sys
+import types
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
@@ -135,7 +137,14 @@ def _add_filters(warnings: Any, saved: Table) -> None:
 
 
 def _read_reducers(copyreg: Any) -> Table:
-    return Table({kind: it for kind, it in copyreg.dispatch_table.copy().items() if origins.is_users(it)})
+    reducers = copyreg.dispatch_table.copy().items()
+    return Table({kind: it for kind, it in reducers if origins.is_users(it) and not _has_no_home(kind)})
+
+
+def _has_no_home(kind: type) -> bool:
+    """An extension's class that names no module cannot be loaded. The extension registers its reducer again."""
+    is_known = any(kind is it for module in (builtins, types) for it in vars(module).values())
+    return kind.__module__ == "builtins" and not is_known
 
 
 def _read_environments(gymnasium: Any) -> dict[str, Any]:
