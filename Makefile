@@ -1,5 +1,6 @@
 # Needs Python, Rust and a C compiler. Packages are fetched into .venv.
 # `make test` also needs Debian or Ubuntu, and root: it installs programs, and makes namespaces.
+# It fetches other Pythons with micromamba, which must be on the path.
 
 PYTHON ?= python3
 BIN := .venv/bin
@@ -30,7 +31,7 @@ test check: export CARGO_BUILD_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
 test:
 	$(SIDE_BY_SIDE) test-tools lint test-rust site test-wheel
 	$(SIDE_BY_SIDE) test-together test-deployment
-	$(MAKE) --no-print-directory --keep-going test-alone chaos
+	$(MAKE) --no-print-directory --keep-going test-alone chaos test-pythons
 
 # The linters and the quick tests. It needs no root.
 QUICK_TESTS := $(patsubst %,tests/test_%.py,actors cancel errors generators objects placement_groups replay retries tasks) \
