@@ -67,8 +67,12 @@ impl Job {
     }
 
     /// The one that a new worker would go on from.
+    ///
+    /// A savepoint takes away its step's arguments and the front of its history. So a chain that has yet to begin that
+    /// step never could, and the worker goes on from the savepoint.
     pub fn current_chain(&self) -> Option<&Chain> {
-        self.any_chain().filter(|chain| chain.is_current)
+        let mut saved = self.annex.iter().flat_map(|annex| annex.savepoints.keys()).filter(|it| self.is_open(**it));
+        self.any_chain().filter(|chain| chain.is_current && saved.all(|index| chain.has_begun(*index)))
     }
 }
 
