@@ -234,6 +234,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K370](bugs/K370-restore-overwrote-anothers-segment.md): a restore overwrote somebody else's segment of shared memory.
 - [K371](bugs/K371-segment-outlives-its-actor.md): a segment of shared memory outlives the actor that made it.
 - [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor.
+- [K400](bugs/K400-gaps-in-the-first-upgrade.md): two gaps in the upgrade from the first release. **Still open, in whole or in part.**
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
@@ -358,6 +359,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R354](bugs/R354-pause-with-an-empty-handler.md): an actor that an empty handler had woken from `signal.pause()` hung in its replay.
 - [R511](bugs/R511-cut-interrupts-a-poll.md) · [R540](bugs/R540-no-cut-can-be-had.md): an actor that can have no cut is replayed. **Still open, in whole or in part.**
 - [R600](bugs/R600-fork-hung-in-a-replay.md): an async actor hung as it forked in its replay.
+- [R601](bugs/R601-call-loses-its-arguments.md): a call was run without its arguments after a restore from a cut.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.

@@ -90,3 +90,25 @@ Costs that this job does not show:
 - The formats have changed. A cluster's folder from `d39d859` is refused with an error, and left as it is.
 
 Each bug's own file has the rest, and says where a cost was not measured.
+
+## The net, cuts and own files
+
+These are [the net](the-net.md), [cuts](state-with-outputs.md), [a job's own files](own-files.md) and shared bases together, in turn and six times each on a quiet machine of 32 cores.
+Each run had a new seed and a node's death, and every answer was right.
+
+```sh
+python -m benchmarks.training --nodes 4 --seconds 20 --kill any
+```
+
+| | `889bb94` | `73921ad` |
+|---|---|---|
+| Useful utilisation | 50.0% (48.2–50.9) | 49.6% (48.1–49.8) |
+| Task p99, ms | 10.0 (9.6–11.2) | 10.4 (10.1–11.2) |
+| Actor call p99, ms | 11.6 (11.1–13.2) | 12.0 (11.6–12.5) |
+| Work lost, s | 0.27 (0.23–0.31) | 0.20 (0.16–0.27) |
+| The longest that a simulator stood still, s | 5.5 (2.3–7.7) | 3.3 (2.3–3.6) |
+
+The main job takes no cut, so it pays little. Each mechanism's entry has what other programs pay.
+
+The same comparison at `1a8bdf0` found a hang (K512) in one run of three, and a stall of 9.5 s in another, whose cause is not known. Every test of the main job had passed there:
+they last four seconds, and kill a node before most simulators have an image. The wider tests need a run of twenty.
