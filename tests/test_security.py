@@ -164,6 +164,7 @@ def test_another_version_is_told_so_and_passes_that_on(cluster):
         server.shutdown()
 
 
+@pytest.mark.alone  # It compares all of /dev/shm, where other tests make files.
 def test_another_user_cannot_reach_the_sockets_the_memory_or_the_files(cluster):
     source = """
         import os, socket, sys

@@ -121,6 +121,7 @@ def test_a_trial_that_asks_for_more_than_it_reserved_is_told_so(tmp_path):
     run(source, tmp_path)
 
 
+@pytest.mark.alone  # It imports Tune again and again, which takes half of its limit on a quiet machine.
 @pytest.mark.parametrize("fit", ["tuner.fit()", "ThreadPool(1).apply(tuner.fit)"], ids=["replayed", "in a thread"])
 def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_cluster, tmp_path, fit):
     source = f"""
