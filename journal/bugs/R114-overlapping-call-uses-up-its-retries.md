@@ -19,3 +19,6 @@ Its error said that the actor went on as if it had not been called. The replay l
 But it caused [R284](R284-killed-call-was-cancelled-in-its-replay.md), and was undone. The call would have to end without cancelling what it awaits, and before its last turn. Nothing was tried for threads, which cannot be cancelled.
 
 To bring the failed call back with its actor's [cut](../state-with-outputs.md), and cancel it there, made both programs right. It brought R284 back in the same two ways, and was undone too.
+
+`test_a_call_that_was_doomed_before_a_cut_fails_alone` meets this now and then: a finished call that had seen the doomed one's event waits for it in the replay, and a new call overtakes it.
+It counted 1 for 2 in one run, and that symptom alone is now expected. In 36 runs of the same program the replay's warning came once, and so it did on `889bb94`.
