@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import struct
+from collections.abc import Iterator
 from pathlib import Path
 
 from chaos.testbed.sandbox import sh
@@ -17,7 +18,7 @@ EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 class Disk:
-    """Only `fail`, `fill`, `unfill` and `remember` may be used while its node runs."""
+    """Only `fail`, `throttled`, `fill`, `unfill` and `remember` may be used while its node runs."""
 
     def __init__(self, place: Path) -> None:
         self._image, self._mount, self._old = place / "image", place / "mount", place / "old"
@@ -37,6 +38,16 @@ class Disk:
         root = os.open(self._mount, os.O_RDONLY)
         fcntl.ioctl(root, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(root)
+
+    @contextlib.contextmanager
+    def throttled(self, blkio: Path, writes_a_second: int) -> Iterator[None]:
+        """For the members of that cgroup."""
+        device, limit = self._mount.stat().st_dev, blkio / "blkio.throttle.write_iops_device"
+        limit.write_text(f"{os.major(device)}:{os.minor(device)} {writes_a_second}")
+        try:
+            yield
+        finally:
+            limit.write_text(f"{os.major(device)}:{os.minor(device)} 0")
 
     def remount(self) -> None:
         sh("umount", self._mount)

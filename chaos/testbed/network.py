@@ -2,7 +2,9 @@
 
 import contextlib
 import itertools
-from collections.abc import Iterable, Iterator
+import subprocess
+import sys
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from chaos.testbed.sandbox import sh
@@ -63,9 +65,42 @@ class Network:
         with self.one_way(side, other_side, verdict), self.one_way(other_side, side, verdict):
             yield
 
+    @contextlib.contextmanager
+    def lossy(self, host: Host, percent: int) -> Iterator[None]:
+        """The switch drops what comes from the host or goes to it, so that senders learn nothing from their kernel."""
+        table, verdict = f"fault{next(self._tables)}", f"numgen random mod 100 < {percent} drop"
+        chains = (
+            f"chain at_{hook} {{ type filter hook {hook} priority 0; {port} {host.name} ether type ip {verdict}; }}\n"
+            for hook, port in (("prerouting", "iifname"), ("postrouting", "oifname"))
+        )
+        sh("nft", "-f", "-", stdin=f"table bridge {table} {{\n{''.join(chains)}}}\n")
+        try:
+            yield
+        finally:
+            sh("nft", "delete", "table", "bridge", table)
+
     def throttled(self, host: Host, mbit_s: int) -> contextlib.AbstractContextManager[None]:
         """What the host sends. Packets queue for up to half a second."""
         return self._shaped(host.command("tc"), "eth0", "rate", f"{mbit_s}mbit", "burst", "128kb", "latency", "500ms")
+
+    @contextlib.contextmanager
+    def delay_line(self, host: Host) -> Iterator[Callable[[float], None]]:
+        """Passes the host's frames through a process. The function sets what that adds to a round trip, in ms."""
+        near, far, side = (f"{end}{next(self._tables)}" for end in ("near", "far", "side"))
+        command = [sys.executable, "-m", "chaos.testbed.delay", near, far]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as line:
+            line.stdout.readline()
+            sh("ip", "link", "add", "name", side, "up", "type", "bridge")
+            for device in (near, far):
+                sh("ip", "link", "set", "dev", device, "addrgenmode", "none")  # It would greet an end that is down.
+                sh("ip", "link", "set", "dev", device, "up")
+            for device, bridge in (far, side), (near, "switch"), (host.name, side):
+                sh("ip", "link", "set", "dev", device, "master", bridge)
+            try:
+                yield lambda round_trip_ms: line.stdin.write(b"%f\n" % (round_trip_ms / 2000))
+            finally:
+                sh("ip", "link", "set", "dev", host.name, "master", "switch")
+                sh("ip", "link", "delete", side)
 
     @contextlib.contextmanager
     def congested(self, hosts: list[Host], mbit_s: int, queue_ms: int) -> Iterator[None]:
