@@ -28,4 +28,8 @@ since lineage keeps them all alive. Instead each blob carries what rebuilding it
 result that would exceed 250 ms is copied. A rebuild is an ordinary task, so a chain is recovered by messages, without
 recursion. A result whose task submitted anything is always copied, because its history ends with the task.
 
+The cost was first the node's own measure, from handing a task out to reading its result. A test that expected a trivial task to be
+recomputed failed once on a crowded machine, and showed the flaw: that span includes every wait for a core, so the busier a node was, the
+more it copied. The cost is now what the worker reports, less its time in the kernel's run queue. Sleeps and other waits still count.
+
 **Spreading.** See [popular-things](popular-things.md).

@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import time
 from collections import Counter
 
 import pytest
@@ -73,6 +75,30 @@ def test_the_lost_results_of_one_task_share_a_rerun(victim, tmp_path):
     lose(victim, refs, runs)
     assert [value[0] for value in get(refs)] == [0, 1, 2]
     assert times_run(runs) <= Counter([0])
+
+
+def test_a_wait_for_a_core_is_no_reason_to_copy_a_result(victim, tmp_path):
+    runs, core = tmp_path / "runs", max(os.sched_getaffinity(0))
+
+    @remote(deterministic=True, **on_node(victim["id"], soft=True))
+    def give_way(number):
+        cores, end = os.sched_getaffinity(0), time.monotonic() + 0.3
+        os.sched_setaffinity(0, {core})
+        while time.monotonic() < end:
+            os.sched_yield()
+        os.sched_setaffinity(0, cores)
+        with open(runs, "a") as file:
+            print(number, file=file)
+        return bytes(LARGE_BYTES)
+
+    with subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]) as rival:
+        try:
+            # A run may be slow for another reason, so there are several.
+            lose(victim, refs := [give_way.remote(number) for number in range(6)], runs)
+        finally:
+            rival.kill()
+    assert get(refs) == [bytes(LARGE_BYTES)] * 6
+    assert times_run(runs)
 
 
 def test_a_lost_result_is_recomputed_even_if_its_class_was_defined_in_the_task(own_cluster):

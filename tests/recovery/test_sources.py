@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 from pathlib import Path
 
 import pytest
@@ -356,8 +357,15 @@ def test_lineage_covers_the_users_modules_and_no_package_that_may_be_upgraded(
     own_cluster.up(4, 1)
     upwell.init(own_cluster.address)
     victim, table = own_cluster.other_node(), upwell.remote(deterministic=True)(importlib.import_module(name).table)
-    ref = table.options(**on_node(victim["id"], soft=True)).remote()
-    upwell.wait([ref], fetch_local=False)
+
+    def run_quickly():
+        """A result that took over 250 ms is copied whatever made it."""
+        runs.write_text("")
+        began = time.monotonic()
+        ready, _ = upwell.wait([table.options(**on_node(victim["id"], soft=True)).remote()], fetch_local=False)
+        return time.monotonic() - began < 0.24 and ready
+
+    [ref] = until(run_quickly)
     shutil.rmtree(tmp_path / folder)
     os.kill(victim["pid"], signal.SIGKILL)
     until(lambda: sum(node["Alive"] for node in upwell.nodes()) == 3)

@@ -20,8 +20,11 @@ def main():
     import features
 
     home = ray.get_runtime_context().get_node_id()
-    ref = ray.remote(deterministic=True)(features.table).remote()
-    before = int(get(ref).sum())
+    while True:  # A result that took over 250 ms is copied whatever made it.
+        began, ref = time.monotonic(), ray.remote(deterministic=True)(features.table).remote()
+        before = int(get(ref).sum())
+        if time.monotonic() - began < 0.24:
+            break
     print("saved as", ref.hex())
     time.sleep(2)
     source.write_text(MODULE.format(20))

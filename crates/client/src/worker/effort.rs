@@ -1,4 +1,4 @@
-//! How much of an actor's step was its own doing, and how much was a wait for a core.
+//! How much of a step was its own doing, and how much was a wait for a core.
 //!
 //! Processor time alone would miss a step that sleeps, or waits for a device, a file or a simulator in another process, all of which
 //! a replay waits for again.
@@ -21,8 +21,8 @@ impl EffortMeter {
         if took_us < LONG_STEP_US {
             return took_us;
         }
-        let times = self.timer.get_or_insert_with(ThreadTimer::open).read();
-        let Some((now, before)) = times.zip(std::mem::replace(&mut self.last, times)) else { return took_us };
+        let Some(now) = self.timer.get_or_insert_with(ThreadTimer::open).read() else { return took_us };
+        let before = self.last.replace(now).unwrap_or(ThreadTimes { ran_us: 0, queued_us: 0 });
         work_us(took_us, now.ran_us - before.ran_us, now.queued_us - before.queued_us)
     }
 }

@@ -180,7 +180,8 @@ impl Worker<'_> {
         let mut state = author.exchange.open()?;
         let now = state.now();
         let (State { session, pool, .. }, took_us) = (&mut *state, step.took_us(now));
-        let work_us = if step.is_task { 0 } else { pool.work_of_call_us(session.work(), took_us) };
+        let is_weighed = !step.is_task || step.deterministic;
+        let work_us = if is_weighed { pool.work_of_call_us(session.work(), took_us) } else { 0 };
         pool.vigil.handle_finish();
         if step.is_task || checkpoint.is_some() {
             state.inherit_holds();

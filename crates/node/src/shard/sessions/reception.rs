@@ -203,7 +203,7 @@ impl Reception<'_> {
                 && caller.unrepeatable != request.within
                 && let Some(attempt) = executor.attempt(session, request.within)
             {
-                price(cx.view, ledger, attempt.step, cx.now - attempt.started_at, &mut finish.results);
+                price(cx.view, ledger, attempt.step, finish);
             }
             let ruling =
                 if is_repeat { Ruling::Serve } else { quota::rule(cx, &mut self.desk, self.burst, session, caller) };

@@ -1,6 +1,7 @@
 //! Decides which large results need no copies, because running their task again is cheap enough.
 
-use upwell_protocol::{Body, Duration, Spec, Value, View};
+use upwell_protocol::session::Finish;
+use upwell_protocol::{Body, Duration, Spec, View};
 use upwell_scheduler::Mobility;
 use upwell_store::tables::{Job, Objects, StepId};
 
@@ -19,7 +20,7 @@ pub(crate) fn cost_of_inputs(objects: &Objects, spec: &Spec) -> Duration {
 }
 
 /// Marks the large results that lineage can bring back cheaply enough, which are then not copied.
-pub(crate) fn price(view: &View, ledger: &Ledger, step: StepId, took: Duration, results: &mut [Value]) {
+pub(crate) fn price(view: &View, ledger: &Ledger, step: StepId, finish: &mut Finish) {
     let tables = ledger.tables();
     // A re-run can do without a core. Anything else that it needed might be gone, or taken for good, by then.
     let is_free = |job: &Job| {
@@ -34,10 +35,12 @@ pub(crate) fn price(view: &View, ledger: &Ledger, step: StepId, took: Duration, 
     // Running a step that has a history again would need that history, which ends with the step.
     let step = tables.step(step).filter(|step| can_rerun && step.spec.deterministic && !step.has_run());
     let Some(step) = step else { return };
+    // A re-run does not wait its turn, so the time that this one spent in queues is no part of its cost.
+    let work = Duration::from_micros(finish.work_us.into());
     // An error says where and when it was raised.
-    for value in results.iter_mut().filter(|value| !value.is_error) {
+    for value in finish.results.iter_mut().filter(|value| !value.is_error) {
         let Body::Blob(blob) = &mut value.body else { continue };
-        let cost = took + REBUILD_OVERHEAD + cost_of_inputs(tables.objects(), &step.spec);
+        let cost = work + REBUILD_OVERHEAD + cost_of_inputs(tables.objects(), &step.spec);
         if cost <= REBUILD_BUDGET && !tables.objects().contains(blob.id.object()) {
             blob.rebuild_us = cost.as_micros() as u32;
         }
