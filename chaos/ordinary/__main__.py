@@ -10,6 +10,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from chaos.ordinary import libraries
 from chaos.ordinary.verdicts import judge
 
 HERE = Path(__file__).resolve().parent
@@ -33,7 +34,8 @@ def all_programs() -> list[str]:
 
 def try_program(name: str, is_control: bool, logs: Path) -> str:
     folder = Path(tempfile.mkdtemp(prefix="upwell-trial-"))
-    command = [*SANDBOX, sys.executable, HERE / "programs" / f"{name}.py", folder, *["--control"] * is_control]
+    program = ["-m", "chaos.ordinary.libraries"] if libraries.is_case(name) else [HERE / "programs" / f"{name}.py"]
+    command = [*SANDBOX, sys.executable, *program, folder, name, *["--control"] * is_control]
     log = logs / f"{name}.log"
     with log.open("w") as output:
         status = subprocess.call(command, env=os.environ | ENVIRONMENT, stdout=output, stderr=output)
@@ -41,7 +43,7 @@ def try_program(name: str, is_control: bool, logs: Path) -> str:
     verdict, reason = judge(name, status, log.read_text(errors="replace"))
     if name in OPEN_BUGS and verdict in ("loud", "SILENT") and not is_control:
         verdict, reason = "xfail", f"{OPEN_BUGS[name]} is a known issue. {verdict}: {reason}"
-    print(f"{verdict:7}{name:24}{reason:.300}".rstrip(), flush=True)
+    print(f"{verdict:7}{name:23} {reason:.300}".rstrip(), flush=True)
     if verdict not in PASSING:
         print(log.read_text(errors="replace")[-EVIDENCE_CHARACTERS:], flush=True)
     return verdict
@@ -50,6 +52,7 @@ def try_program(name: str, is_control: bool, logs: Path) -> str:
 def main() -> bool:
     parser = argparse.ArgumentParser(prog="python -m chaos.ordinary", description=__doc__)
     parser.add_argument("programs", nargs="*", help="names in chaos/ordinary/programs; by default all")
+    parser.add_argument("--libraries", nargs="+", metavar="PATTERN", help="run these instead, such as 'Hdf5*-task-*'")
     parser.add_argument("--control", action="store_true", help="kill nothing")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     parser.add_argument("--logs", type=Path, default=Path("build/ordinary"), help="where each one's output goes")
@@ -57,7 +60,7 @@ def main() -> bool:
     if os.geteuid() != 0:
         sys.exit("Namespaces need root: run this under sudo.")
     args.logs.mkdir(parents=True, exist_ok=True)
-    names = args.programs or all_programs()
+    names = libraries.cases(args.libraries) if args.libraries else args.programs or all_programs()
     with ThreadPoolExecutor(args.jobs) as pool:
         counts = Counter(pool.map(lambda name: try_program(name, args.control, args.logs), names))
     print(", ".join(f"{count} {verdict}" for verdict, count in counts.most_common()) + f". Output is in {args.logs}")

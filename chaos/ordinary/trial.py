@@ -1,6 +1,8 @@
 """What a program's driver uses to load its cluster, strike it meanwhile, and check the record."""
 
 import os
+import random
+import signal
 import sys
 import time
 import traceback
@@ -11,20 +13,21 @@ from pathlib import Path
 import numpy as np
 
 import upwell as ray
-from chaos.ordinary.cluster import Cluster, Fault, NotExercised, kill
+from chaos.ordinary.cluster import Cluster, Fault, NotExercised, kill, worker_of
 from chaos.ordinary.verdicts import EXACT, NOT_EXERCISED, WRONG
 
 PATIENCE_S = 90
 CALLS_IN_FLIGHT = 4
 PAUSE_S = 0.01
+RECOVERY_S = 0.3
 LAST_WARNINGS_S = 1.5
 
 
 class Trial:
-    def __init__(self, folder: Path, is_control: bool, cpus: int) -> None:
+    def __init__(self, folder: Path, is_control: bool, cpus: int, cluster: type[Cluster] = Cluster) -> None:
         self.folder = folder / "files"
         self.folder.mkdir()
-        self.cluster = Cluster(folder / "cluster", cpus)
+        self.cluster = cluster(folder / "cluster", cpus)
         self._is_control = is_control
         ray.init(address=self.cluster.address, namespace="trial")
 
@@ -74,8 +77,17 @@ class Trial:
         victims = [] if is_over() else self.cluster.aim(fault)
         if is_over():
             raise NotExercised(f"{fault.victim} ended before it could be struck")
+        if fault.thaws_after_s:
+            kill(victims, signal.SIGSTOP)
+            time.sleep(fault.thaws_after_s)
+            kill(victims, signal.SIGCONT)
+            print(f"Froze and thawed the node of {fault.victim}")
+            return
         kill(victims)
         print(f"Killed the {'node' if fault.takes_node else 'worker'} of {fault.victim}")
+        if fault.strikes_recovery:
+            time.sleep(random.uniform(0, RECOVERY_S))
+            self.strike(worker_of(fault.victim), is_over)
 
     def wait_until(self, condition: Callable[[], bool]) -> None:
         deadline = time.monotonic() + PATIENCE_S
@@ -96,10 +108,10 @@ def same(what: str, got, expected) -> None:
     assert len(got) == len(expected), f"{what}: {sizes}"
 
 
-def run(main: Callable[[Trial], None], cpus: int = 3) -> None:
+def run(main: Callable[[Trial], None], cpus: int = 3, cluster: type[Cluster] = Cluster) -> None:
     status, last_line = EXACT, "exact"
     try:
-        main(Trial(Path(sys.argv[1]), "--control" in sys.argv, cpus))
+        main(Trial(Path(sys.argv[1]), "--control" in sys.argv, cpus, cluster))
     except Exception as error:
         traceback.print_exc()
         status = NOT_EXERCISED if isinstance(error, NotExercised) else WRONG
