@@ -20,11 +20,13 @@ def main():
     import features
 
     home = ray.get_runtime_context().get_node_id()
-    while True:  # A result that took over 250 ms is copied whatever made it.
+    for _ in range(100):  # A result that took over 250 ms is copied whatever made it.
         began, ref = time.monotonic(), ray.remote(deterministic=True)(features.table).remote()
         before = int(get(ref).sum())
         if time.monotonic() - began < 0.24:
             break
+    else:
+        raise TimeoutError("no run was quick")
     print("saved as", ref.hex())
     time.sleep(2)
     source.write_text(MODULE.format(20))
