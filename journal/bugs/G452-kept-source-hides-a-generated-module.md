@@ -14,5 +14,17 @@ does not compile. Otherwise it warns. A replay takes what its first run took. Th
 
 **Cost.** A round trip for each `.py` file that a worker writes. Not timed.
 
-**Still open.** A driver's or a submitted script's own write is taken for an edit: `extras/driver_rewrites_a_module_each_round.py`. An audit hook could tell it from another process's. That was not built, since programs that stand in for a person,
-as G450's does, make the edit in the driver, and it is not settled which should win. So is the write of native code, or of a command that does not name the file. Declared code has no tape, so if it imported a file before the program rewrote that, its re-run takes the new version and may raise `NondeterminismError`.
+## A driver's own writes
+
+Those were still taken for edits: `extras/driver_rewrites_a_module_each_round.py`. It was not settled which should win, since some of our programs stand in for a person by editing in the driver.
+No person edits a file from inside a running driver, so the program's write wins. Those programs stay right, since they ask only that what has imported a module keeps it.
+
+An audit hook in the driver sees its writes and renames, and the files that its commands name (`_sources/writes.py`). The next submission then begins a new edition, so tasks and new actors are *sent* the new version, on any machine.
+A note in the driver's shard lets an actor that exists already take it from the disk. Declared code ignores that note, since its re-run must have what it was submitted with. A submitted script's writes count as any step's.
+
+- *Only the note* would have been a few lines. But a worker that had run one round's task keeps that module for the next, and a machine without the file gets the first version.
+- *Every file that a command names* was built first. But `cp reward.py runs/7/` would then have let a later edit in. The file must also have changed by the next submission.
+
+Python's own cache of bytecode goes by whole seconds, and so would hide a quick rewrite of the same length. It is passed over when it is no newer than the source.
+
+**What is left is the rule itself.** A change by native code, or by a command that does not name the file, is made by a process of which we see no more than of an editor. It counts as an edit, with a warning, and [the manual](../../docs/your-code.md) says so.

@@ -13,6 +13,7 @@ from upwell._generators import ObjectRefGenerator
 from upwell._interface import Method
 from upwell._native import ObjectRef, Recipe
 from upwell._process import attached, process
+from upwell._sources import storing, writes
 from upwell._submission import Remote, pack, subject_of, submit_many
 from upwell._weak import WeakRef, strong
 from upwell.exceptions import PendingCallsLimitExceeded
@@ -55,6 +56,8 @@ class ActorMethod(Remote):
         self._method.signature.check(args, kwargs)
         payload, needs = pack(self._name, args, kwargs)
         subject = subject_of((*args, *kwargs.values())) if process.is_worker else None
+        if writes.named:
+            storing.note_writes_of_commands()
         return attached().session.submit(self._recipe or self._make_recipe(), payload, needs, subject)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:

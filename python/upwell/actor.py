@@ -28,6 +28,7 @@ from upwell._method import ActorMethod as ActorMethod
 from upwell._method import LimitedMethod, PendingCalls
 from upwell._native import ObjectRef
 from upwell._process import Engine, attached, process, thread
+from upwell._sources.storing import attached_for_new_job
 from upwell._submission import Remote, pack
 from upwell._weak import WeakRef, strong
 from upwell.exceptions import ActorAlreadyExistsError
@@ -91,7 +92,7 @@ class ActorClass(Remote, Generic[_Instance]):
         return ActorClass(self._code, _options.ACTOR.merge(self._options, options), self._interface)
 
     def _create(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> ActorHandle:
-        attachment, options = attached(), self._options
+        attachment, options = attached_for_new_job(), self._options
         if "recovery" not in options and has_own_recovery(self._code.target) and is_library_calling():
             options = options | {"recovery": "restart"}
         is_detached = options.get("lifetime") == "detached"

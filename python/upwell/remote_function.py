@@ -8,8 +8,9 @@ from typing import Any, NoReturn
 from upwell import _environments, _extras, _options, _placement
 from upwell._code import Code, name_of
 from upwell._native import Recipe
-from upwell._process import Attachment, attached, process
+from upwell._process import Attachment, process
 from upwell._signature import Signature, parameters_of
+from upwell._sources.storing import attached_for_new_job
 from upwell._submission import Remote, has_handles, needs_handles, pack, subject_of, submit_many
 
 _task_launch_hook: Callable[..., None] | None = None
@@ -38,7 +39,7 @@ class RemoteFunction(Remote):
         Arguments are snapshotted now. One that is a ref is replaced by its value; refs inside others stay refs.
         """
         self._signature.check(args, kwargs)
-        attachment = attached()
+        attachment = attached_for_new_job()
         prepared = self._prepared
         if prepared is None or prepared[0] != attachment.program.token:
             prepared = self._prepared = attachment.program.token, self._recipe(attachment)

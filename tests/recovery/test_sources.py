@@ -199,9 +199,70 @@ def test_a_module_that_a_task_writes_replaces_that_of_an_earlier_run(shared_clus
     assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "[1, 20, 1, 20]\n"
 
 
+@pytest.mark.parametrize("verb", [["run"], ["submit", "--wait"]], ids=["run", "submit"])
+@pytest.mark.parametrize(
+    "writing",
+    [
+        "FILE.write_text(text)",
+        "(draft := FILE.with_suffix('.new')).write_text(text); draft.replace(FILE)",
+        "subprocess.run(f'echo {text} > {FILE.name}', shell=True, cwd=FILE.parent)",
+    ],
+    ids=["itself", "by a rename", "by a command"],
+)
+def test_a_module_that_the_driver_rewrites_reaches_whoever_imports_it_next(shared_cluster, tmp_path, writing, verb):
+    job = f"""
+        import os, pathlib, signal, subprocess, ray
+
+        FILE = pathlib.Path(__file__).with_name("candidate.py")
+
+        @ray.remote
+        class Judge:
+            def score(self):
+                import candidate
+                return candidate.SCORE, os.getpid()
+
+        judges, waiting = [Judge.remote()], Judge.remote()
+        pids = [ray.get(judges[0].score.remote())[1]]
+        for text, make in ("SCORE = 20", lambda: waiting), ("SCORE = 300", Judge.remote):
+            {writing}
+            judges.append(make())
+            pids.append(ray.get(judges[-1].score.remote())[1])
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        print([ray.get(judge.score.remote())[0] for judge in judges])
+    """
+    write(tmp_path, {"job.py": job, "candidate.py": "SCORE = 1"})
+    assert launch(shared_cluster, verb, tmp_path / "job.py").stdout == "[1, 20, 300]\n"
+
+
+@pytest.mark.parametrize("deterministic", [False, True])
+def test_a_task_is_sent_the_module_that_its_driver_had_last_written(shared_cluster, tmp_path, deterministic):
+    job = f"""
+        import pathlib, time, ray
+
+        FILE = pathlib.Path(__file__).with_name("candidate.py")
+
+        @ray.remote(deterministic={deterministic}, num_cpus=0)
+        def score():
+            while FILE.exists():
+                time.sleep(0.01)
+            import candidate
+            return candidate.SCORE
+
+        refs = []
+        for number in 1, 2, 3:
+            FILE.write_text(f"SCORE = {{number}}")
+            refs.append(score.remote())
+        FILE.unlink()
+        print(ray.get(refs))
+    """
+    write(tmp_path, {"job.py": job})
+    assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "[1, 2, 3]\n"
+
+
 def test_a_source_that_does_not_compile_binds_nobody_and_any_other_change_is_mentioned(shared_cluster, tmp_path):
     job = """
-        import pathlib, ray
+        import pathlib, subprocess, ray
 
         @ray.remote(max_calls=1)
         def score():
@@ -209,8 +270,7 @@ def test_a_source_that_does_not_compile_binds_nobody_and_any_other_change_is_men
             return broken.BONUS, reward.BONUS
 
         ray.wait([score.remote()])
-        for name in "broken.py", "reward.py":
-            pathlib.Path(__file__).with_name(name).write_text("BONUS = 100")
+        subprocess.run("echo BONUS = 100 | tee broken.* reward.* >&2", shell=True, cwd=pathlib.Path(__file__).parent)
         print(ray.get(score.remote()))
     """
     write(tmp_path, {"job.py": job, "broken.py": "BONUS = = 1", "reward.py": "BONUS = 1"})

@@ -17,7 +17,7 @@ import zlib
 from collections.abc import Callable, Iterable
 from importlib._bootstrap_external import _get_supported_file_loaders  # type: ignore[attr-defined]
 from importlib.machinery import ExtensionFileLoader, FileFinder, ModuleSpec, SourceFileLoader
-from importlib.util import decode_source, spec_from_file_location
+from importlib.util import cache_from_source, decode_source, spec_from_file_location
 from types import CodeType, FrameType, ModuleType
 from typing import NamedTuple
 
@@ -144,7 +144,7 @@ def watch() -> None:
         if (source := present if chosen is None else chosen) is None:
             return real(self, fullname)
         code = None
-        if source == present:  # Python may have compiled it already.
+        if source == present and _may_use_cache(file):  # Python may have compiled it already.
             with contextlib.suppress(OSError):
                 code = real(self, fullname)
         if code is None or read(file) != source:
@@ -156,6 +156,15 @@ def watch() -> None:
         return code
 
     SourceFileLoader.get_code = get_code  # type: ignore[method-assign,assignment]
+
+
+@unrecorded()
+def _may_use_cache(file: str) -> bool:
+    """Python goes by a source's size and its time in whole seconds, so it misses one that is quickly rewritten."""
+    with contextlib.suppress(OSError, NotImplementedError):
+        written, compiled = os.stat(file).st_mtime, os.stat(cache_from_source(file)).st_mtime
+        return not int(written) <= compiled <= written
+    return True
 
 
 def note(file: str, source: bytes) -> None:

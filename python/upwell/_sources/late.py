@@ -20,8 +20,8 @@ from upwell._sources import importer, ownership
 
 _MAX_OFFERED_BYTES = 1 << 20
 _OFF_THE_PATH = "*"
-_WRITTEN = "<written>"
-"""In place of a module's name, for a file that the program writes."""
+_WRITTEN, _BY_DRIVER = "<written>", "driver"
+"""In place of a module's name and of its flag, for a file that the program writes. All editions share such a note."""
 
 
 class LateModules:
@@ -56,14 +56,14 @@ class LateModules:
             return spec_from_file_location(name, found[0])
         return self._namespace(name, folders)
 
-    def note_written(self, file: str) -> None:
-        """By one of the program's own steps."""
+    def note_written(self, file: str, *, is_by_driver: bool = False) -> None:
         if file not in self._written:
-            self._ask(f"{_WRITTEN}\0{file}\0", b"")
             self._written.add(file)
+            self._ask(f"{_WRITTEN}\0{file}\0{_BY_DRIVER if is_by_driver else ''}", b"")
 
-    def is_written(self, file: str) -> bool:
-        return file in self._written or bool(self._ask(f"{_WRITTEN}\0{file}\0"))
+    def is_written(self, file: str, *, counts_driver: bool) -> bool:
+        notes = self._ask(f"{_WRITTEN}\0{file}\0")
+        return file in self._written or any(counts_driver or flag != _BY_DRIVER for _, flag, _ in notes)
 
     def _take(self, name: str, file: str, packed: bytes, *, is_recorded: bool) -> None:
         self.taken[file] = packed
@@ -97,7 +97,8 @@ class LateModules:
 
     def _ask(self, key: str, packed: bytes | None = None) -> list[tuple[str, str, bytes]]:
         """Each answer has a file, its flag and its source. A forked child has no session, and a shard may be lost."""
-        key = f"{self._edition}\0{key}".encode(errors="backslashreplace").decode()
+        edition = 0 if key.startswith(_WRITTEN) else self._edition
+        key = f"{edition}\0{key}".encode(errors="backslashreplace").decode()
         with contextlib.suppress(SessionLost), unrecorded():
             found = process.attachment and process.attachment.session.offer_source(self._sources.driver, key, packed)
             if found and not isinstance(found, Failure):

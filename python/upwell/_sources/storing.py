@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import pickle
 import sys
@@ -11,9 +12,9 @@ from collections.abc import Iterable
 
 from upwell._native import Session, digest
 from upwell._objects import value_of
-from upwell._process import Attachment, Package, Sources, process
+from upwell._process import Attachment, Package, Sources, attached, process
 from upwell._serialization import dumps
-from upwell._sources import importer
+from upwell._sources import importer, ownership, writes
 from upwell._sources.collecting import Collector
 from upwell._sources.importer import Layer, Manner
 from upwell._sources.late import LateModules
@@ -35,6 +36,37 @@ class _Stored:
 
 _stored: _Stored | None = None
 _lock = threading.RLock()
+_written: dict[str, bytes | None] = {}
+"""The kept files that the driver writes, each with what it had in it at the last look."""
+
+
+def attached_for_new_job() -> Attachment:
+    """A task or an actor gets the modules that its driver has written, as they are when it is submitted."""
+    if writes.named:
+        note_writes_of_commands()
+    if _written:
+        with _lock:
+            for file, before in list(_written.items()):
+                if file not in importer.loaded and (source := importer.read(file)) not in (None, before):
+                    _written[file] = source
+                    importer.kept.files.pop(file, None)
+                    _begin_edition()
+    return attached()
+
+
+def note_writes_of_commands() -> None:
+    for file in writes.take_those_of_commands():
+        _note_write(file)
+
+
+def _note_write(file: str) -> None:
+    """One that the driver has imported stays as that has it, until it is reloaded."""
+    if (stored := _stored) and file not in importer.loaded and ownership.is_own(file, None):
+        if (source := importer.kept_source(file)) is not None:
+            _written.setdefault(file, source)
+        with contextlib.suppress(OSError):
+            if source is not None or os.stat(file).st_mtime < stored.sources.since:
+                stored.late.note_written(file, is_by_driver=True)
 
 
 def sources_for(attachment: Attachment, texts: Iterable[bytes]) -> Sources:
@@ -46,6 +78,7 @@ def sources_for(attachment: Attachment, texts: Iterable[bytes]) -> Sources:
             _stored = _Stored((program.job, program.edition), session.caller_id)
             importer.choose, importer.on_load = _choose, _note_load
             _set_last_finder(_stored.late)
+            writes.watch(_note_write)
         stored, layer = _stored, _stored.collector.collect(texts)
         if layer.files or stored.is_behind:
             importer.add(layer)
@@ -78,6 +111,7 @@ def end_program() -> None:
     with _lock:
         _stored = importer.choose = importer.on_load = None
         _set_last_finder()
+        _written.clear()
         importer.forget()
 
 
@@ -91,7 +125,7 @@ def _is_interactive() -> bool:
 
 
 def _choose(name: str, file: str, manner: Manner) -> bytes | None:
-    if manner is not Manner.IMPORT or _is_interactive() or file in importer.loaded:
+    if manner is not Manner.IMPORT or _is_interactive() or file in importer.loaded or file in _written:
         return None
     if (source := importer.kept_source(file)) is None and _stored:
         source = _stored.late.source_of(name, file)
@@ -105,10 +139,14 @@ def _note_load(_name: str, file: str, source: bytes, manner: Manner) -> None:
     if manner is Manner.BY_PATH or importer.kept_source(file) in (None, source):
         return
     with _lock:
-        if attachment := process.attachment:
-            program = attachment.program
-            process.attachment = attachment._replace(program=program.changed(edition=program.edition + 1))
+        _begin_edition()
         importer.forget()
+
+
+def _begin_edition() -> None:
+    if attachment := process.attachment:
+        program = attachment.program
+        process.attachment = attachment._replace(program=program.changed(edition=program.edition + 1))
 
 
 def _forget_parent() -> None:

@@ -1,5 +1,4 @@
-# Bug G452: open.
-# Symptom: "got [1, 1, 1], expected"
+# Bug G452: fixed.
 """A driver rewrites a module for each round, and a new actor imports it. Each gets the first version, with a warning.
 It should get its round's."""
 

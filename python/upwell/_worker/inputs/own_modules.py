@@ -140,7 +140,8 @@ def _as_rewritten(file: str, first: bytes, late: LateModules) -> bytes:
     is_past = Recorder.is_recording() and (Recorder.is_replaying() or (thread.run and thread.run.finished))
     if is_past or (now := importer.read(file)) in (None, first):
         return first
-    if not late.is_written(file) and _compiles(first):
+    # A declared task has what its driver had written when it was submitted, and a re-run must have the same.
+    if not late.is_written(file, counts_driver=Recorder.is_recording()) and _compiles(first):
         trouble = f"imports {file} as this program first had it, though it has changed. `reload` takes the new version."
         repeats.warn(file, trouble)
         return first
@@ -158,6 +159,5 @@ def _compiles(source: bytes) -> bool:
 
 
 def note_written(file: str) -> None:
-    """A submitted script counts as a driver, whose writes are taken for edits."""
-    if _late and file.endswith(".py") and not process.is_script and ownership.is_own(file, None):
+    if _late and file.endswith(".py") and ownership.is_own(file, None):
         _late.note_written(file)
