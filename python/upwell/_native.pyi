@@ -1168,8 +1168,8 @@ class Written:
     cpu_s: float
     """Of its writer."""
 
-    def needs_as_much_as(self, requirements: bytes) -> bool:
-        """Whether the same machines would do."""
+def have_same_needs(one: bytes, other: bytes) -> bool:
+    """Whether the same machines would do for both requirements."""
 
 @final
 class ImageWriter:

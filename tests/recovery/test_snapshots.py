@@ -151,7 +151,7 @@ def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed
     def note_base(_self, path):
         with upwell.unrecorded():
             bases = [it.base for it in gc.get_objects() if isinstance(it, writing.Writing) and it.base]
-            path.write_text(str(bases[0].size_bytes if bases else 0))
+            path.write_text(str(bases[0].image.size if bases else 0))
 
     def base_bytes(sibling):
         replies[sibling].append(upwell.get(sibling.step.remote()))

@@ -193,13 +193,10 @@ impl Written {
     }
 }
 
-#[pymethods]
-impl Written {
-    fn needs_as_much_as(&self, py: Python, requirements: &[u8]) -> bool {
-        let both =
-            Requirements::decode(self.requirements.as_bytes(py)).ok().zip(Requirements::decode(requirements).ok());
-        both.is_some_and(|(own, other)| own.are_like(&other))
-    }
+#[pyfunction]
+pub fn have_same_needs(one: &[u8], other: &[u8]) -> bool {
+    let both = || Requirements::decode(one).ok().zip(Requirements::decode(other).ok());
+    one == other || both().is_some_and(|(one, other)| one.are_like(&other))
 }
 
 #[pyclass(module = "upwell._native", frozen, get_all)]

@@ -54,7 +54,7 @@ mod _native {
         host::{SessionLost, ShardQuarantinedError, memory_file},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{
-            birth_ns, capture_image, image_index, image_lacks, image_libraries, is_library_of_image,
+            birth_ns, capture_image, have_same_needs, image_index, image_lacks, image_libraries, is_library_of_image,
             keep_spare_libraries, replace_signal_handler, restore_image, try_image,
         },
         inputs::{

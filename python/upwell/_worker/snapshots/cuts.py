@@ -18,7 +18,7 @@ import signal
 import sys
 import time
 import traceback
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from typing import TYPE_CHECKING, Any
 
 from upwell import _native, _recording
@@ -128,6 +128,12 @@ class Cuts:
                 self._attachment, self._links = None, 0
                 self._cutter.end()
         self.task, self._is_needed = None, False
+
+    @contextlib.contextmanager
+    def spare_cutter(self) -> Iterator[Cutter | None]:
+        """A process has only one. Its snapshots may use that while its outputs wait for no cuts."""
+        with self._lock if self._attachment is None else contextlib.nullcontext():
+            yield self._cutter if self._attachment is None else None
 
     def pause(self) -> None:
         """Ahead of an ordinary image, whose writer no cut could hold. Outputs wait until `carry_on`."""
@@ -255,12 +261,12 @@ class Cuts:
             self._pause_s = writer.pause_s + written.cpu_s
             self._charge(written.size if self._links else 0)  # The first says nothing of how much will change.
             self._requirements, self._links = written.requirements, 0
-            self._base_bytes = max(written.size, reference.size_bytes if reference else 0)
+            self._base_bytes = max(written.size, reference.image.size if reference else 0)
             image = stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ))
             ref = reference.ref if reference else self._bases.offer(image, header.job, header.subject)
             self._reference = ref._id if ref else b""
             self._send(header, [image] if reference or not ref else [], [ref] if ref else [], is_base=True)
-        self._cutter.begin([written.index, *([reference.contents] if reference else [])])
+        self._cutter.begin([written.index, *([reference.image.index] if reference else [])])
         _native.keep_spare_libraries(written.requirements)
 
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:

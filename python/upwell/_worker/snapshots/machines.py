@@ -40,6 +40,16 @@ class Needs(NamedTuple):
     """Those that it has open or mapped, and that a restore would put back."""
 
 
+class _Agreement(NamedTuple):
+    requirements: bytes
+    folders: set[str]
+    until_s: float
+
+    def covers(self, requirements: bytes, folders: set[str]) -> bool:
+        is_fresh = time.monotonic() < self.until_s
+        return is_fresh and folders == self.folders and _native.have_same_needs(requirements, self.requirements)
+
+
 @unrecorded()
 def check_snapshot(node: str, requirements: bytes, made: dict[str, int], carried: Sequence[str] = ()) -> list[str]:
     if get_runtime_context().get_node_id() != node:
@@ -65,17 +75,20 @@ def _task() -> Any:
 class Machines:
     def __init__(self, session: Session) -> None:
         self._session = session
-        self._agreed: tuple[Any, float] | None = None
+        self._agreed: _Agreement | None = None
         self.last_objection: str | None = None
 
     def forget_answers(self) -> None:
         self._agreed = self.last_objection = None
 
+    def note_agreement(self, requirements: bytes, folders: set[str]) -> None:
+        self._agreed = _Agreement(requirements, folders, time.monotonic() + _TRUSTED_FOR_S)
+
     def objection(self, requirements: bytes, needs: Needs) -> str | None:
         """None if as many machines could take it as hold copies of it, or all that could run its job at all."""
         made = {path: inode for path in needs.made if (inode := _inode_of(path))}
-        question = requirements, set(map(os.path.dirname, made))
-        if self._agreed and self._agreed[0] == question and time.monotonic() < self._agreed[1]:
+        folders = set(map(os.path.dirname, made))
+        if self._agreed and self._agreed.covers(requirements, folders):
             return None
         _native.keep_spare_libraries(requirements)
         others = self._one_node_of_each_other(needs.resources)
@@ -98,7 +111,7 @@ class Machines:
         if wanted:
             self.last_objection = objection
             return objection
-        self._agreed = question, time.monotonic() + _TRUSTED_FOR_S
+        self.note_agreement(requirements, folders)
         return None
 
     def _one_node_of_each_other(self, needs: dict[str, float]) -> dict[str, str]:

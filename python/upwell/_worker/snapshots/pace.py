@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import os
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from upwell._worker.inputs import clocks
@@ -14,7 +15,7 @@ VARIABLE = "UPWELL_SNAPSHOT_INTERVAL_S"
 
 _SHARE = 0.027
 """Of the job's processor time, which its snapshots may cost."""
-_LEAST_WORK_S = 1.5
+_LEAST_REPLAY_S = 1.5
 _IDLE_DISCOUNT = 20
 """So much time that is spent waiting counts as one part of work, so that no history is kept for ever."""
 _INSTALMENTS = 40
@@ -24,6 +25,8 @@ _FIRST_RATIO = 8
 _WHOLE_COST_S_PER_BYTE = 2e-9
 _RETRY_WORK_S = 5.0
 _MAX_DOUBLINGS = 6
+_LEAST_TICK_S, _TICK_SHARE, _MAX_TICK_S = 0.0001, 0.2, 0.1
+"""The share is of the time that has been waited so far."""
 
 
 def chosen_interval_s() -> float | None:
@@ -34,6 +37,12 @@ def chosen_interval_s() -> float | None:
         return None
     except ValueError:
         return math.inf
+
+
+def sleep_while(is_pending: Callable[[], object], patience_s: float = math.inf) -> None:
+    began_s = time.monotonic()
+    while is_pending() and (waited_s := time.monotonic() - began_s) < patience_s:
+        time.sleep(min(max(_LEAST_TICK_S, _TICK_SHARE * waited_s), _MAX_TICK_S))
 
 
 def _queued_s() -> float:
@@ -65,20 +74,20 @@ class Pace:
         idle_s = waited_s if is_pressing else waited_s / _IDLE_DISCOUNT if has_history else 0
         slept_s = clocks.slept_s - self._slept_s if has_history else 0
         work_s = max(time.process_time() - self._cpu_s + slept_s, idle_s)
-        if self._interval_s is not None:
-            return work_s >= self._interval_s
         # On a crowded machine a replay would queue for a core as well.
         queued_s = _queued_s()
         if self._queued_before_s is None:
             self._queued_before_s = queued_s
         replay_s = work_s + queued_s - self._queued_before_s
+        if self._interval_s is not None:
+            return replay_s >= _LEAST_REPLAY_S and work_s >= self._interval_s
         return replay_s >= first_after_s and work_s >= _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * own_bytes()
 
     def note_cost(self, cost_s: float, *, is_whole: bool = False) -> None:
         self._owed_s += cost_s if is_whole else 0
         instalment_s = self._owed_s / _INSTALMENTS
         self._owed_s -= instalment_s
-        self._interval_s = max(_LEAST_WORK_S, (instalment_s + (0 if is_whole else cost_s)) / _SHARE)
+        self._interval_s = (instalment_s + (0 if is_whole else cost_s)) / _SHARE
         self.failures = 0
 
     def note_failure(self) -> None:

@@ -6,46 +6,48 @@ import _thread
 import contextlib
 import hashlib
 import sys
-import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 from upwell import _errors, _native
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
+from upwell._worker.snapshots.pace import sleep_while
 from upwell.exceptions import RayError
 
 if TYPE_CHECKING:
-    from upwell._native import ImageWriter, ObjectRef, Session
+    from upwell._native import ImageWriter, ObjectRef, Session, Written
 
 _MAX_BYTES = 256 << 20
 """A larger one is mostly its own process's data."""
-_TICK_S = 0.01
 _READ_PATIENCE_S = 1.0
 _CHAIN_PATIENCE_S = 1.0
 
 _T = TypeVar("_T")
 
 
-class Reference(NamedTuple):
+class Stored(NamedTuple):
+    """An image that is an object."""
+
     ref: ObjectRef[Any]
-    contents: bytes
-    """Its index."""
-    requirements: bytes
-    size_bytes: int
+    image: Written
 
 
 def find(session: Session, job: str, subject: str, own: ObjectRef[Any], patience_s: float) -> ObjectRef[Any] | None:
     """If there is none, later siblings are given `own`. It waits for one that a sibling is making."""
     # Only forks of one template have their objects at the same addresses. No program is given another's memory.
     kind = hashlib.blake2b(repr((id(sys.modules), job, subject)).encode(), digest_size=16).digest()
-    capturer, deadline_s = _native.Capturer(session), time.monotonic() + patience_s
-    while (found := capturer.find_reference(kind, own)) is None and time.monotonic() < deadline_s:
-        time.sleep(_TICK_S)
+    capturer, found = _native.Capturer(session), None
+
+    def is_being_made() -> bool:
+        nonlocal found
+        return (found := capturer.find_reference(kind, own)) is None
+
+    sleep_while(is_being_made, patience_s)
     return None if found == own else found
 
 
-def give(session: Session, ref: ObjectRef[Any], writer: ImageWriter) -> Reference | None:
+def give(session: Session, ref: ObjectRef[Any], writer: ImageWriter) -> Stored | None:
     """None if it has gone since it was found. Otherwise it is held for as long as the result is."""
     if (image := _image_at(session, ref)) is None:
         return None
@@ -53,7 +55,7 @@ def give(session: Session, ref: ObjectRef[Any], writer: ImageWriter) -> Referenc
     if written.needs or written.size > _MAX_BYTES:
         return None
     writer.give_reference(image)
-    return Reference(ref, written.index, written.requirements, written.size)
+    return Stored(ref, written)
 
 
 def _image_at(session: Session, ref: ObjectRef[Any]) -> Any:
@@ -69,8 +71,8 @@ class ChainBases:
         self._held: ObjectRef[Any] | None = None
         """The last reference. To let go of it is an output, which would take another cut."""
 
-    def lend(self, writer: ImageWriter, job: str, subject: str) -> Reference | None:
-        def look() -> Reference | None:
+    def lend(self, writer: ImageWriter, job: str, subject: str) -> Stored | None:
+        def look() -> Stored | None:
             found = find(self._session, job, subject, _native.Capturer(self._session).name_base(), _CHAIN_PATIENCE_S)
             return give(self._session, found, writer) if found else None
 

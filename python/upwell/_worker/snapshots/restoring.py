@@ -18,7 +18,7 @@ from upwell._process import Package, process
 from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks
 from upwell._worker.snapshots import first_release, headers
-from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header, images_of
+from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header, Origin, Writing, images_of
 from upwell._worker.templates import NODES_VARIABLES
 
 if TYPE_CHECKING:
@@ -45,10 +45,11 @@ class _Note(NamedTuple):
     past_turns: list[_Turns]
     put_back: list[str]
     files: own_files.Outcome | None = None
+    origin: Origin | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """An image of format 35 carries no files, and knows of no such field."""
-        return _Note, self[:] if self.files else self[:-1]
+        """An image of format 35 knows of neither of the last two fields."""
+        return _Note, self[:] if self.files or self.origin else self[:-2]
 
 
 def is_image(checkpoint: Any) -> bool:
@@ -59,7 +60,6 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
     tag, stream, changes, _ = checkpoint
     links = Gate(session).take_deltas()
     header: Header = pickle.loads(next((link[1] for link in reversed(links) if len(link[1])), stream))
-    deltas = [link[2][0] for link in links]
     taken: set[str] = set()
     if header.packages:
         from upwell._worker.packages import unpack_again  # Its imports are slow, and few programs need them.
@@ -79,11 +79,13 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         # It would import whatever that user had put there.
         lacks = lacks or [f"{shelf}, which another user has taken" for shelf in sorted(taken) if os.path.lexists(shelf)]
         if not (lacks := engine.lacks or lacks):
-            images = [*changes, *_base_of(session, header)]
+            bases, deltas, origin = _fetch(session, header)
+            images, deltas = [*changes, *bases], [*deltas, *(link[2][0] for link in links)]
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
             handover, descriptors = capturer.hand_over()
             put_back = [each for path in header.outputs for each in disks.absent(path)]
-            note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past], put_back, files)
+            turns = [_Turns(each.pieces, each.skipped) for each in past]
+            note = _Note(handover, variables, turns, put_back, files, origin)
             try:
                 _native.restore_image(images, _encode(note, tag, engine), descriptors, substitutes, deltas)
             except _native.ImageRefused as refusal:
@@ -102,8 +104,15 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         time.sleep(_RECHECK_S)
 
 
-def _base_of(session: Session, header: Header) -> list[Any]:
-    return images_of(session, [adopt(it) for it in (header.base, header.reference) if it])
+def _fetch(session: Session, header: Header) -> tuple[list[Any], list[Any], Origin | None]:
+    """The images and the deltas on which it rests."""
+    names = [it for it in (header.base, header.reference) if it]
+    fetched = images_of(session, [adopt(it) for it in (*names, *(header.deltas or ()))])
+    bases, deltas = fetched[: len(names)], fetched[len(names) :]
+    if header.deltas is None:
+        return bases, deltas, None
+    indexes = {name: _native.image_index(image).index for name, image in zip(names, bases, strict=True)}
+    return bases, deltas, Origin(indexes, header.deltas, header.requirements)
 
 
 def _encode(note: _Note, tag: int, engine: first_release.Engine) -> bytes:
@@ -133,6 +142,7 @@ def come_back(
     resumed: Resumed,
     clocks: tuple[bytes | None, tuple[int, int]],
     step: tuple[Run, bytes] | None,
+    writing: Writing,
 ) -> None:
     """In the restored process, which must not get back to the user's code unless all is well."""
     try:
@@ -146,6 +156,8 @@ def come_back(
         if timeline:
             Recorder.restore_timeline(timeline)
         settle_in(note, process.snapshot_hooks)
+        if note.origin:
+            writing.go_on_from(note.origin)
         if process.actor:
             process.actor.note_restored(note.past_turns)
         if step is None:

@@ -32,21 +32,21 @@ from upwell._worker.snapshots.locked_files import LockedFiles
 from upwell._worker.snapshots.machines import Needs
 from upwell._worker.snapshots.open_files import OpenFiles
 from upwell._worker.snapshots.own_process import OwnProcess
-from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
+from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s, sleep_while
 from upwell._worker.snapshots.pools import Pools
 from upwell._worker.snapshots.shared_files import SharedFiles
-from upwell._worker.snapshots.writing import Declined, Header, Writing
+from upwell._worker.snapshots.writing import Declined, Forked, Header, Writing
 
 if TYPE_CHECKING:
     from types import FrameType
 
     from upwell._native import Checkpoint, Holdings, ImageWriter, Resumed, Run, Session
+    from upwell._worker.snapshots.deltas import Taken
 
 _FIRST_BETWEEN_CALLS_S = 2.0
 _FIRST_IN_A_STEP_S = 10.0
 """A step that has worked for less is simply run again."""
 _PICKLE_GAP_S = 10.0
-_WRITER_TICK_S = 0.001
 _THREADS_PATIENCE_S = 0.5
 _FAILURES_BEFORE_PICKLES = 3
 """Until then a replay is short enough, and is exact where a pickle may not be."""
@@ -118,6 +118,9 @@ class Snapshotter:
             self.is_in_use = self._has_no_pickle = False
             self._noise_waits_until_s = 0.0
             Noise.forget_images()
+            with self.cuts.spare_cutter() as cutter:
+                if cutter:
+                    cutter.end()
         self._pace.restart()
 
     def is_time_to_try_pickle(self) -> bool:
@@ -343,8 +346,7 @@ class Snapshotter:
             self._large_inputs.are_dispensable = False
 
     def _await_writer(self) -> None:
-        while self._is_busy():
-            time.sleep(_WRITER_TICK_S)
+        sleep_while(self._is_busy)
 
     def _consider_step(self) -> None:
         """Is called between two of the main thread's bytecodes, now and then, while any undeclared step is long."""
@@ -426,7 +428,7 @@ class Snapshotter:
                 is_young = self._step is not None and time.monotonic() - self._step[1] < _FIRST_IN_A_STEP_S
                 self._scratch.before_savepoint(run, is_early=self._is_for_noise and is_young)
             files = own_files.save()
-            outcome = self._fork_image(left)
+            outcome = self._stop_and_capture(left, is_rehearsal)
         finally:
             if not isinstance(outcome, _native.Resumed):
                 self._scratch.drop_copies()
@@ -436,17 +438,18 @@ class Snapshotter:
             self._writing = Writing(self._session, self.capturer)
             locations.note_former_pid(pid)
             Noise.note_former_pid(pid)
-            restoring.come_back(self._session, self.capturer, outcome, clocks, (run, cursor) if run else None)
+            step = (run, cursor) if run else None
+            restoring.come_back(self._session, self.capturer, outcome, clocks, step, self._writing)
             self._scratch.put_back()
             self.cuts.begin_again()
             signals.restore_timers(timers)
         elif is_rehearsal:
-            os.close(outcome[1])
+            os.close(outcome[0].file)
             del outcome  # That ends the writer.
             return False
         else:
-            if self._shares_files_with_writer():
-                _await_image(outcome[0])
+            if self._shares_files_with_writer() and isinstance(outcome[0], Forked):
+                _await_image(outcome[0].writer)
             # An image that needs a map's file keeps its fallback, since the next call may remove that.
             is_unrepeatable = bool(actor and actor.is_replying and not self.open_files.maps)
             resources = process.actor.resources if process.actor else run.resources if run else {}
@@ -457,7 +460,8 @@ class Snapshotter:
             needed = self._scratch.needed if self._is_for_noise else []
             header = header_of(subject, needed, wanted, lists_made=is_task_or_script(), files=files)
             is_awaited = self._is_for_noise or bool(self.cuts.ident or (actor and actor.is_replying))
-            work = self._writing, *outcome, header, needs, made.unsynced(), run, is_awaited
+            capture_s = time.thread_time() - clocks[1][1] / 1e9
+            work = self._writing, *outcome, header, needs, made.unsynced(), run, is_awaited, capture_s
             # From here it must be ended whatever happens, or the next reply that needs an image would wait for ever.
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=is_unrepeatable)
             try:
@@ -481,61 +485,59 @@ class Snapshotter:
         if name := moments.busy_thread([*parked, self.cuts.ident]):
             raise Declined(f"no snapshot holds its thread {name}")
 
-    def _fork_image(self, left: list[int]) -> tuple[ImageWriter, int, Holdings] | Resumed:
+    def _stop_and_capture(self, left: list[int], is_rehearsal: bool) -> tuple[Forked | Taken, Holdings] | Resumed:
         """`left` are descriptors that hooks will replace."""
-        earlier = self._writing.earlier()
-        with contextlib.ExitStack() as stack:
-            file = _native.memory_file("snapshot")
-            stack.callback(os.close, file)
-            holdings = self.capturer.suspend()
-            outcome = None
-            try:
-                if not memory.has_room_for_image(sum(size_bytes for _, size_bytes in holdings.ranges)):
-                    raise Declined("its machine has too little free memory for an image of it")
-                outcome = _native.capture_image(
-                    file,
-                    earlier=earlier,
-                    awaits_reference=not earlier and not self._shares_files_with_writer(),
-                    locked_fds=[it.descriptor for it in self.locked_files.files],
-                    updated_files=[*self.locked_files.reopened(), *self.open_files.maps],
-                    copied_files=self.open_files.removed_maps,
-                    copy_ranges=holdings.ranges,
-                    **exclusions([*left, *holdings.descriptors]),
+        holdings, outcome = self.capturer.suspend(), None
+        try:
+            if not memory.has_room_for_image(sum(size_bytes for _, size_bytes in holdings.ranges)):
+                raise Declined("its machine has too little free memory for an image of it")
+            options = {
+                "locked_fds": [it.descriptor for it in self.locked_files.files],
+                "updated_files": [*self.locked_files.reopened(), *self.open_files.maps],
+                "copied_files": self.open_files.removed_maps,
+                "copy_ranges": holdings.ranges,
+                **exclusions([*left, *holdings.descriptors]),
+            }
+            with contextlib.nullcontext() if is_rehearsal else self.cuts.spare_cutter() as cutter:
+                outcome = self._writing.capture(
+                    cutter, options, may_await_reference=not self._shares_files_with_writer()
                 )
-            finally:
-                if not isinstance(outcome, _native.Resumed):
-                    self.capturer.carry_on()
-            if isinstance(outcome, _native.Resumed):
-                return outcome
+        finally:
+            if not isinstance(outcome, _native.Resumed):
+                self.capturer.carry_on()
+        if isinstance(outcome, _native.Resumed):
+            return outcome
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, outcome.file)
             self.locked_files.check_unchanged()
             stack.pop_all()
-            return outcome, file, holdings
+        return outcome, holdings
 
     @excused
     def _write(
         self,
         writing: Writing,
-        writer: ImageWriter,
-        file: int,
+        captured: Forked | Taken,
         holdings: Holdings,
         header: Header,
         needs: Needs,
         unsynced: set[str],
         run: Run | None,
         is_awaited: bool,
+        capture_s: float,
     ) -> None:
         """`holdings` keeps all that the image refers to alive meanwhile."""
         self._performer.act_for(NO_STEP)  # So its requests enter no history.
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:
-            cost_s, is_whole = writing.finish(writer, file, header, refs, needs, unsynced, is_awaited=is_awaited)
-            self._pace.note_cost(cost_s + time.thread_time(), is_whole=is_whole)
+            cost_s, is_whole = writing.finish(captured, header, refs, needs, unsynced, is_awaited=is_awaited)
+            self._pace.note_cost(capture_s + cost_s + time.thread_time(), is_whole=is_whole)
         except SessionLost:
             pass
         except Exception as reason:
             self._decline(header.subject, run, reason)
         finally:
-            del holdings, writer
+            del holdings, captured
             self.cuts.carry_on()
 
     def _decline(self, subject: str, run: Run | None, reason: Exception) -> None:
@@ -566,9 +568,7 @@ class Snapshotter:
 
 def _await_threads(parked: int) -> None:
     """A library's may only just have answered the call, and be on its way back to its wait."""
-    deadline_s = time.monotonic() + _THREADS_PATIENCE_S
-    while moments.busy_thread([parked]) and time.monotonic() < deadline_s:
-        time.sleep(_WRITER_TICK_S)
+    sleep_while(lambda: moments.busy_thread([parked]), _THREADS_PATIENCE_S)
 
 
 def _await_image(writer: ImageWriter) -> None:

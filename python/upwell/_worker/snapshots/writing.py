@@ -2,19 +2,23 @@
 
 from __future__ import annotations
 
+import contextlib
 import mmap
 import os
 import pickle
-import time
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _errors, _native
 from upwell._worker.inputs import made
 from upwell._worker.snapshots import references
+from upwell._worker.snapshots.deltas import Deltas, Taken
 from upwell._worker.snapshots.machines import Machines, Needs
+from upwell._worker.snapshots.pace import sleep_while
+from upwell._worker.snapshots.references import Stored
 
 if TYPE_CHECKING:
-    from upwell._native import Capturer, ImageWriter, ObjectRef, Session
+    from upwell._native import Capturer, Cutter, ImageWriter, ObjectRef, Resumed, Session
     from upwell._worker.checkpoints.own_files import Saved
     from upwell._worker.snapshots.substitutes import Wanted
 
@@ -25,9 +29,10 @@ CHAIN_TAG = 74
 COPY_COST_S_PER_BYTE = 2e-9
 NOT_KEPT = "the node has not kept the last ones, as happens when disks are nearly full"
 
-_OUTCOME_TICK_S = 0.005
 _REBASE_RATIO = 0.5
 """A new base is begun once the changes come to this much of the old."""
+_MAX_OWN_REFERENCE_BYTES = 64 << 20
+"""Much of a smaller image is the interpreter and the engine, which do not change."""
 _SIBLING_PATIENCE_S, _HASTY_PATIENCE_S = 20.0, 2.0
 """How long an image waits for the reference that a sibling is making, and how long if an output waits for it."""
 
@@ -54,16 +59,24 @@ class Header(NamedTuple):
     """Those of its own that it carries."""
     reference: bytes = b""
     """The sibling's image from which the base is a difference."""
+    deltas: list[bytes] | None = None
+    """Those that follow the base. An image of format 35 knows of none."""
 
 
-class Base(NamedTuple):
-    """A whole image. The later ones have only the pages that it lacks, so there are never more than two to keep,
-    besides the reference that siblings share."""
+class Forked(NamedTuple):
+    """An image that is being written."""
 
-    ref: ObjectRef[Any]
-    contents: bytes
-    """Its index."""
-    size_bytes: int
+    writer: ImageWriter
+    file: int
+
+
+class Origin(NamedTuple):
+    """What a process has been restored from. Its later snapshots can rest on the same."""
+
+    indexes: dict[bytes, bytes]
+    """Of the base and of its reference, by their IDs."""
+    deltas: list[bytes]
+    requirements: bytes
 
 
 class Declined(Exception):
@@ -72,23 +85,44 @@ class Declined(Exception):
 
 class Writing:
     def __init__(self, session: Session, capturer: Capturer) -> None:
-        self.base: Base | None = None
+        self.base: Stored | None = None
+        """A whole image. Deltas follow it, or else one image that has only the pages that it lacks."""
         self.machines = Machines(session)
         self._session = session
         self._capturer = capturer
-        self._reference: references.Reference | None = None
+        self._reference: Stored | None = None
+        self._deltas = Deltas([])
         self._is_first = True
+        self._is_sent = False
         self._tried = b""
         """The requirements of the last image that was tried, here or by a sibling."""
 
-    def earlier(self) -> list[bytes]:
-        """The indexes of the images whose pages the next need not repeat."""
-        return [self.base.contents, *([self._reference.contents] if self._reference else [])] if self.base else []
+    def go_on_from(self, origin: Origin) -> None:
+        stored = (Stored(_native.adopt(name), _native.image_index(index)) for name, index in origin.indexes.items())
+        self.base, self._reference = next(stored), next(stored, None)
+        self._deltas, self._is_first = Deltas([_native.adopt(name) for name in origin.deltas]), False
+        self._tried = origin.requirements
+
+    def capture(self, cutter: Cutter | None, options: Any, *, may_await_reference: bool) -> Forked | Taken | Resumed:
+        """Takes a delta if it can. `options` are those of `capture_image`."""
+        if cutter and self.base and self._deltas.have_outgrown(cutter, self.base.image):
+            cutter.end()
+            self._give_up_base(self.base)
+        earlier = [it.image for it in (self.base, self._reference) if it] if self.base else []
+        if cutter and earlier and (delta := self._deltas.take(cutter, earlier, self._tried, options)):
+            return delta
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, file := _native.memory_file("snapshot"))
+            indexes, awaits_reference = [it.index for it in earlier], may_await_reference and not earlier
+            writer = _native.capture_image(file, earlier=indexes, awaits_reference=awaits_reference, **options)
+            if isinstance(writer, _native.Resumed):
+                return writer
+            stack.pop_all()
+            return Forked(writer, file)
 
     def finish(
         self,
-        writer: ImageWriter,
-        file: int,
+        captured: Forked | Taken,
         header: Header,
         refs: list[ObjectRef[Any]],
         needs: Needs,
@@ -96,40 +130,83 @@ class Writing:
         *,
         is_awaited: bool,
     ) -> tuple[float, bool]:
-        """Returns what it has cost, and whether it was whole."""
-        base, is_sent = self.base, False
-        try:
-            made.sync(unsynced)
+        """Returns what it has cost beyond this process's own time, and whether it was whole."""
+        if isinstance(captured, Taken):
+            return self._finish_delta(captured, header, refs, needs, unsynced), False
+        (writer, file), base = captured, self.base
+        with self._until_kept(file, unsynced):
             name = base.ref if base else self._name_base(writer, header, is_awaited)
             written = writer.wait()
-            is_whole = base is None
+            is_whole, base = base is None, base or Stored(name, written)
             with mmap.mmap(file, written.size, prot=mmap.PROT_READ) as image:
-                cost_s = writer.pause_s + written.cpu_s + written.size * COPY_COST_S_PER_BYTE
-                kept = [*([] if is_whole else [name]), *([self._reference.ref] if self._reference else [])]
-                if not written.needs_as_much_as(self._tried):
-                    cost_s += _native.try_image([image, *images_of(self._session, kept)])
+                cost_s = written.cpu_s + written.size * COPY_COST_S_PER_BYTE
+                if not _native.have_same_needs(written.requirements, self._tried):
+                    earlier = [it.ref for it in (self.base, self._reference) if it]
+                    cost_s += _native.try_image([image, *images_of(self._session, earlier)])
                     self._tried = written.requirements
-                if objection := self.machines.objection(written.requirements, needs):
-                    raise Declined(objection)
-                base = base or Base(name, written.index, written.size)
-                reference = self._reference.ref._id if self._reference else b""
-                header = header._replace(requirements=written.requirements, base=name._id, reference=reference)
-                state: Any = TAG, [pickle.dumps(header)], [] if is_whole else [image], list({*refs, *kept, name})
-                self._capturer.end(state, (name, (0, [b""], [image], [])) if is_whole else None)
-                is_sent = True
+                header = header._replace(requirements=written.requirements)
+                self._send(header, refs, needs, [name], image, name if is_whole else None)
+        self.base, self._is_first = base, False
+        if not is_whole and written.size >= _REBASE_RATIO * self._whole_bytes(base):
+            self._give_up_base(base)
+        return cost_s, is_whole
+
+    def _finish_delta(
+        self, delta: Taken, header: Header, refs: list[ObjectRef[Any]], needs: Needs, unsynced: set[str]
+    ) -> float:
+        with self._until_kept(delta.file, unsynced):
+            assert self.base
+            name, header = self._capturer.name_base(), header._replace(requirements=delta.requirements)
+            with mmap.mmap(delta.file, delta.size_bytes, prot=mmap.PROT_READ) as changes:
+                self._send(header, refs, needs, [self.base.ref, *delta.earlier, name], changes, name)
+        self._deltas.kept = [*delta.earlier, name]
+        return delta.size_bytes * COPY_COST_S_PER_BYTE
+
+    @contextlib.contextmanager
+    def _until_kept(self, file: int, unsynced: set[str]) -> Iterator[None]:
+        """The node is told if nothing has been sent."""
+        self._is_sent = False
+        try:
+            made.sync(unsynced)
+            yield
         finally:
             os.close(file)
-            if not is_sent:
+            if not self._is_sent:
                 self._capturer.end(None, None)
-            is_kept = await_outcome(self._capturer)
-        if not is_kept:
+            # A thread that waited on the socket would have to pass on every other's answers.
+            sleep_while(self._capturer.is_under_way)
+        if not self._capturer.was_kept():
             raise RuntimeError(NOT_KEPT)
-        whole_bytes = max(base.size_bytes, self._reference.size_bytes if self._reference else 0)
-        self.base = base if is_whole or written.size < _REBASE_RATIO * whole_bytes else None
-        if self.base is None and base.size_bytes >= _REBASE_RATIO * whole_bytes:
+
+    def _send(
+        self,
+        header: Header,
+        refs: list[ObjectRef[Any]],
+        needs: Needs,
+        chain: list[ObjectRef[Any]],
+        contents: mmap.mmap,
+        name: ObjectRef[Any] | None,
+    ) -> None:
+        """`chain` is the base and its deltas. Contents with a `name` become an object, on which later ones can rest."""
+        if objection := self.machines.objection(header.requirements, needs):
+            raise Declined(objection)
+        reference = [self._reference.ref] if self._reference else []
+        base, *deltas = (ref._id for ref in chain)
+        header = header._replace(base=base, deltas=deltas, reference=b"".join(ref._id for ref in reference))
+        state: Any = TAG, [pickle.dumps(header)], [] if name else [contents], list({*refs, *reference, *chain})
+        self._capturer.end(state, (name, (0, [b""], [contents], [])) if name else None)
+        self._is_sent = True
+
+    def _whole_bytes(self, base: Stored) -> int:
+        return max(base.image.size, self._reference.image.size if self._reference else 0)
+
+    def _give_up_base(self, base: Stored) -> None:
+        """The next may be a difference from it, as the siblings' are, until that spares too little."""
+        if not self._reference:
+            self._reference = base if base.image.size <= _MAX_OWN_REFERENCE_BYTES else None
+        elif base.image.size >= _REBASE_RATIO * self._whole_bytes(base):
             self._reference = None
-        self._is_first = False
-        return cost_s, is_whole
+        self.base, self._deltas.kept = None, []
 
     def _name_base(self, writer: ImageWriter, header: Header, is_awaited: bool) -> ObjectRef[Any]:
         """Gives the writer a reference, if there is one."""
@@ -140,7 +217,9 @@ class Writing:
             patience_s = _HASTY_PATIENCE_S if is_awaited else _SIBLING_PATIENCE_S
             found = references.find(self._session, header.job, header.subject, name, patience_s)
         self._reference = references.give(self._session, found, writer) if found else None
-        self._tried = self._tried or (self._reference.requirements if self._reference else b"")
+        if self._reference and not self._tried:
+            self._tried = self._reference.image.requirements
+            self.machines.note_agreement(self._tried, set())
         return name
 
 
@@ -149,10 +228,3 @@ def images_of(session: Session, bases: list[ObjectRef[Any]]) -> list[Any]:
     for value in filter(_errors.is_error, values):
         raise _errors.exception_of(value)
     return [image for value in values for image in value[2]]
-
-
-def await_outcome(capturer: Capturer) -> bool:
-    """It looks now and then, since a thread that waited on the socket would have to pass on every other's answers."""
-    while capturer.is_under_way():
-        time.sleep(_OUTCOME_TICK_S)
-    return capturer.was_kept()
