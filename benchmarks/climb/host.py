@@ -89,6 +89,15 @@ class Host:
     def nodes_down(self) -> int:
         return sum(not _running(file) for file in self.dir.glob("node-*.pid"))
 
+    def nodes_cpu_s(self) -> dict[str, float]:
+        """Of those that are running, workers aside."""
+        used = {}
+        for file in sorted(self.dir.glob("node-*.pid")):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if node := _running(file):
+                    used[file.stem] = round(sum(node.cpu_times()[:2]), 2)
+        return used
+
     def ip(self, index: int) -> str:
         return socket.gethostbyname(self.names[index])
 

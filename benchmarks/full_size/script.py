@@ -1,6 +1,5 @@
 """The steps of the run. Every host takes the same steps in the same order, and the first starts the drivers."""
 
-import json
 import os
 import signal
 import statistics
@@ -8,6 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,11 +15,13 @@ from ..climb import experiments
 from ..climb.host import Host
 from ..fleet.run import WARM_UP_S
 from ..machines.barrier import Barrier
-from . import faults, network
+from . import faults, network, vitals
 from .faults import Timetable, Victims
 
 LAUNCH_S = 8
 """For a driver to start, and to reach every node."""
+LOOK_AHEAD_S = 3
+"""Checkpoints are counted this long before the first fault."""
 OVERTIME_S = 150
 """A driver that is still running this long after its timetable has ended is stopped."""
 
@@ -61,21 +63,21 @@ class Script:
 
     def take(self, step: str) -> None:
         """Its report is on disk before the next step begins."""
-        began_s, verdicts = time.time(), self._verdicts()
-        report = self.steps[step]()
-        declared_dead = self._barrier.gather(self._verdicts() - verdicts)
+        began_s, verdicts = time.time(), vitals.verdicts(self._host)
+        with vitals.recorded(self._host, self._settings.out / f"vitals-{self._host.index}.jsonl", step):
+            report = self.steps[step]()
+        declared_dead = self._barrier.gather(vitals.verdicts(self._host) - verdicts)
         report |= {
             "took_s": round(time.time() - began_s),
             "false_deaths": sum(n for index, n in enumerate(declared_dead) if index not in self._victims.are_cut_off),
         }
         if self._is_first:
             size = {"machines": len(self._addresses), "nodes": self._host.nodes}
-            with open(self._settings.out / "steps.jsonl", "a") as out:
-                print(json.dumps({"step": step, **size, **report}), file=out)
+            vitals.append(self._settings.out / "steps.jsonl", {"step": step, **size, **report})
 
-    def _verdicts(self) -> int:
-        """How often this host's nodes have heard that they were taken for dead."""
-        return sum(log.read_bytes().count(b"was declared dead") for log in self._host.dir.glob("node-*.log"))
+    def _note(self, event: str, facts: dict) -> None:
+        if self._is_first:
+            vitals.append(self._settings.out / "progress.jsonl", {"event": event, **facts})
 
     def _network(self) -> dict:
         each = network.capacity_mbit(self._addresses, self._host.index, self._barrier)
@@ -99,6 +101,7 @@ class Script:
         self._victims = Victims.draw(len(self._addresses), self._host.nodes_each, settings.seed + self._runs)
         launch_s = self._barrier.gather(time.time())[0] + settings.chains_s
         start_s = launch_s + settings.warm_up_s
+        self._note("timetable", {"start_s": start_s, **vars(timetable), **vars(self._victims)})
         chains = self._drive(
             "fleet",
             start_s,
@@ -114,8 +117,12 @@ class Script:
             timetable.end,
             *("--json", f"--share={settings.simulators_each}", *flags, "--faults-at", *map(str, stages)),
         )
-        testimony = faults.suffer(self._host, self._victims, timetable, start_s)
-        report = {"training": training(), "fleet": chains(), "victims": vars(self._victims)}
+        with ThreadPoolExecutor() as pool:
+            looking = pool.submit(vitals.checkpoint_ages_s, self._host, start_s + timetable.nodes_die - LOOK_AHEAD_S)
+            testimony = faults.suffer(self._host, self._victims, timetable, start_s)
+        checkpoints = vitals.sum_up_ages([age for ages in self._barrier.gather(looking.result()) for age in ages])
+        self._note("checkpoints", checkpoints)
+        report = {"fleet": chains(), "training": training(), "checkpoints": checkpoints, "victims": vars(self._victims)}
         return report | {"witnesses": [each for each in self._barrier.gather(testimony) if each]}
 
     def _rate(self, seconds: int, *flags: str) -> dict:
@@ -138,9 +145,12 @@ class Script:
         def report() -> dict | None:
             left_s = max(1, start_s + seconds + OVERTIME_S - time.time())
             try:
-                return experiments.summary(process.communicate(timeout=left_s)[0])
+                summary = experiments.summary(process.communicate(timeout=left_s)[0])
             except subprocess.TimeoutExpired:
+                self._note(f"{program} did not end", vitals.what_waits(self._host))
                 process.kill()
                 return None
+            self._note(program, summary or {"exit_status": process.returncode, **vitals.what_waits(self._host)})
+            return summary
 
         return report
