@@ -86,6 +86,8 @@ class SharedFiles:
         for path, is_flock in take_brief_locks():
             self._closed.pop(path, None)
             self._closed[path] = b"FLOCK" if is_flock else b"POSIX"
+        if not self._closed:
+            return []
         opened = {os.path.realpath(f"/proc/self/fd/{number}") for number in os.listdir("/proc/self/fd")}
         groups: list[list[_Copy]] = []
         for path, kind in reversed(list(self._closed.items())):

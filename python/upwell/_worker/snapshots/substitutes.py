@@ -111,7 +111,10 @@ class LargeInputs:
 
 def _large_inputs() -> Iterator[_Input]:
     """Those that the process reads by one `Handle` alone."""
-    paths = {int(number): os.path.realpath(f"/proc/self/fd/{number}") for number in os.listdir("/proc/self/fd")}
+    paths = {}
+    for number in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            paths[int(number)] = os.readlink(f"/proc/self/fd/{number}")
     for descriptor, path in paths.items():
         if (handle := handles.find(descriptor)) and handle.has_only_recorded_reads():
             status = os.fstat(descriptor)

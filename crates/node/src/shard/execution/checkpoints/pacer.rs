@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use upwell_protocol::{Duration, Map, NodeId, TaskId, Time, UNIT, View};
+use upwell_protocol::{Duration, Map, NodeId, TaskId, Time, UNIT, View, earliest};
 
 use super::{Crowding, Urgency};
 use crate::context::Context;
@@ -13,6 +13,9 @@ use crate::context::Context;
 const LINK_SHARE: u32 = 5;
 /// A copy that was held up by a failure says little about the next.
 const LONGEST_REST: Duration = Duration::from_secs(10);
+/// On a crowded machine copies are slow for want of cores, and rests would leave most actors without a checkpoint. So one
+/// that has waited this long for its turn takes no rest, and may go beside another.
+const TURN_PATIENCE: Duration = Duration::from_secs(10);
 /// Overdue checkpoints take no rest, and this many may be under way at once.
 const MAX_UNDER_WAY: usize = 4;
 /// A checkpoint waits behind its actor's calls, which may never end. After this long it holds up no other.
@@ -92,10 +95,16 @@ impl Pacer {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let (most, from) = match self.queue.first()?.0 {
-            Urgency::Overdue => (MAX_UNDER_WAY, Time(0)),
-            Urgency::Wanted => (1, self.rests_until),
-        };
+        match *self.queue.first()? {
+            (Urgency::Overdue, ..) => self.turn_at(MAX_UNDER_WAY, Time(0)),
+            (Urgency::Wanted, since, _) => {
+                earliest([self.turn_at(1, self.rests_until), self.turn_at(2, since + TURN_PATIENCE)])
+            }
+        }
+    }
+
+    /// When, from then on, fewer than `most` will be under way.
+    fn turn_at(&self, most: usize, from: Time) -> Option<Time> {
         let others = most.checked_sub(self.copying.len() + 1)?;
         let mut orders_end: Vec<_> = self.ordered.values().map(|at| *at + ORDER_PATIENCE).collect();
         orders_end.sort_unstable();
@@ -150,6 +159,19 @@ mod tests {
         assert_eq!(pacer.deadline(), Some(Time(0) + took * LINK_SHARE));
         pacer.request(Time(0) + took, actor(2), Urgency::Overdue);
         assert_eq!([pacer.poll(Time(0) + took), pacer.poll(Time(0) + took)], [Some(actor(2)), None]);
+    }
+
+    #[test]
+    fn twenty_actors_whose_copies_are_slow_all_have_a_turn_within_a_minute() {
+        let (mut pacer, mut now) = (queue_of(20, Urgency::Wanted), Time(0));
+        while let Some(at) = pacer.deadline() {
+            now = now.max(at);
+            let actor = pacer.poll(now).unwrap();
+            pacer.handle_copying(now, actor);
+            now = now + Duration::from_secs(2);
+            pacer.handle_copied(now, actor);
+        }
+        assert!(pacer.queue.is_empty() && now - Time(0) < Duration::from_secs(60));
     }
 
     #[test]
