@@ -7,8 +7,8 @@ from itertools import product
 from chaos.ordinary.libraries.workload import Workload
 
 HOSTS = ["actor", "async", "threaded", "task", "generator"]
-PLANS = ["worker", "node", "freeze", "storm"]
-_MODULES = ["arrays", "children", "databases", "logs", "models", "sockets", "tables", "threads"]
+PLANS = ["worker", "node", "freeze", "storm", "siege"]
+_MODULES = ["arrays", "calls", "children", "databases", "logs", "models", "sockets", "tables", "threads"]
 
 
 def workloads() -> dict[str, type[Workload]]:

@@ -18,6 +18,7 @@ FAULTS: dict[str, Plan] = {
     "node": lambda host: [node_of(host)] * 3,
     "freeze": lambda host: [freeze_of(host), worker_of(host), freeze_of(host)],
     "storm": lambda host: [twice(worker_of(host)), twice(node_of(host)), worker_of(host), node_of(host)],
+    "siege": lambda host: random.sample([worker_of(host), node_of(host), freeze_of(host)], 20, counts=[12, 6, 2]),
 }
 
 

@@ -136,22 +136,6 @@ class NumbaWalk(Unrepeatable):
         return self.places[1:]
 
 
-class DroppedMerges(Unrepeatable):
-    def set_up(self) -> None:
-        import tokenizers
-
-        self.tokenizer, self.encoded = tokenizers.Tokenizer(tokenizers.models.BPE(dropout=0.3)), []
-        self.orders = [f"pick up block {number} and put it down" for number in range(8)]
-        self.tokenizer.train_from_iterator(self.orders, tokenizers.trainers.BpeTrainer(show_progress=False))
-
-    def step(self, number: int) -> object:
-        self.encoded.append([order.ids for order in self.tokenizer.encode_batch(self.orders)])
-        return self.encoded[-1]
-
-    def finish(self) -> object:
-        return self.encoded
-
-
 class TimedSolver(Unrepeatable):
     def set_up(self) -> None:
         import casadi
