@@ -24,7 +24,7 @@ pub use self::hooks::{
 };
 pub use self::platform::{
     arm, disarm, exempt, is_claimed, is_in_handler, is_installed, is_up, mark_as_output, mark_as_recorded, obstacle,
-    prepare, read_memory, set_claimed, set_excuse, start,
+    prepare, read_memory, resume_wait, set_claimed, set_excuse, start,
 };
 pub use self::report::{Cause, cause, count, note, set_listener, take, take_threads};
 

@@ -40,6 +40,8 @@ pub fn arm() {}
 
 pub fn disarm() {}
 
+pub fn resume_wait(_: &mut libc::ucontext_t) {}
+
 pub fn is_in_handler() -> bool {
     false
 }

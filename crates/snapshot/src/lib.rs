@@ -37,4 +37,4 @@ pub use cut::{Cut, Cutter, Delta, Figures};
 pub use error::{Declined, Refused};
 pub use image::{Chain, ImageId, Index, Requirements, Spares};
 pub use restore::{Trial, restore, try_restore};
-pub use threads::ON_RESTORED_THREAD;
+pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT};

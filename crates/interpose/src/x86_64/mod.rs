@@ -4,6 +4,7 @@ mod clocks;
 mod deadlines;
 mod descriptors;
 mod engine;
+mod interruptions;
 mod libraries;
 mod paths;
 mod side_stack;
@@ -16,6 +17,7 @@ mod threads;
 mod trap;
 mod vdso;
 
+pub use self::interruptions::resume_wait;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 

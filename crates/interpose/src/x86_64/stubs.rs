@@ -12,6 +12,7 @@ use super::deadlines::Times;
 use super::libraries;
 use super::sys::{self, PAGE_BYTES, call};
 use super::thread::{self, Thread};
+use super::trap::ARGUMENTS;
 use crate::report::{HAS_ESCAPED, IS_NOTED, RUNNING_THREADS};
 
 pub const SET_DISPATCH: usize = 59;
@@ -30,6 +31,10 @@ pub const OBSERVE: Duties = 2;
 pub const WAKE: Duties = 4;
 /// This needs one ahead of it too, since only the stub's frame has room for another deadline.
 pub const CORRECT: Duties = 8;
+/// The call has been interrupted, and a poll of its socket waits in its place.
+pub const POLLS: Duties = 16;
+/// That has ended, and the call is to be made again.
+pub const AGAIN: Duties = 32;
 /// No kernel has calls of these numbers.
 pub const BEFORE_CALL: i64 = 0x3fff_0000;
 const AFTER_CALL: i64 = BEFORE_CALL + 1;
@@ -43,8 +48,14 @@ pub struct Frame {
     pub number: i64,
     pub result: i64,
     pub deadline: Times,
-    /// Which registers have been changed for that, and what they had before.
-    pub replaced: [Option<(usize, i64)>; 2],
+    /// What each argument was, if it has been changed for that. It is set only under [`CORRECT`].
+    pub replaced: [Option<i64>; 6],
+}
+
+impl Frame {
+    pub fn replace(&mut self, registers: &mut [i64], argument: usize, value: i64) {
+        self.replaced[argument].get_or_insert(std::mem::replace(&mut registers[ARGUMENTS[argument] as usize], value));
+    }
 }
 
 /// A call that lies outside the engine's code, and so is caught. By this a stub gets back into the handler.
@@ -59,8 +70,8 @@ static SITES: [AtomicUsize; MAX_SITES] = [const { AtomicUsize::new(0) }; MAX_SIT
 // from a signal by its very bytes.
 global_asm!(
     ".pushsection .text.upwell_stubs, \"ax\"",
-    ".globl upwell_call, upwell_return, upwell_start_thread, upwell_start_process",
-    ".hidden upwell_call, upwell_return, upwell_start_thread, upwell_start_process",
+    ".globl upwell_call, upwell_after_call, upwell_return, upwell_start_thread, upwell_start_process",
+    ".hidden upwell_call, upwell_after_call, upwell_return, upwell_start_thread, upwell_start_process",
     ".type upwell_call, @function",
     "upwell_call:",
     "  .cfi_startproc; .cfi_def_cfa rsp, 0; .cfi_register rip, rcx",
@@ -72,11 +83,14 @@ global_asm!(
     "  mov eax, {before_call}; call [rip + {gadget}]; mov rax, [rsp + {number}]",
     "4:",
     "  syscall",
+    "upwell_after_call:",
     "  test byte ptr [rsp + {duties}], {note}; jz 2f",
     "  mov byte ptr [rip + {is_noted}], 1",
     "2:",
     "  test byte ptr [rsp + {duties}], {needs_trap}; jz 3f",
     "  mov [rsp + {result}], rax; mov eax, {after_call}; call [rip + {gadget}]; mov rax, [rsp + {result}]",
+    "  test byte ptr [rsp + {duties}], {again}; jz 3f",
+    "  xor byte ptr [rsp + {duties}], {again}; mov rax, [rsp + {number}]; jmp 4b",
     "3:",
     "  mov rcx, [rsp + {next}]; .cfi_register rip, rcx",
     "  popfq; .cfi_def_cfa_offset {depth} - 8",
@@ -119,6 +133,7 @@ global_asm!(
     note = const NOTE,
     needs_trap = const OBSERVE | WAKE | CORRECT,
     correct = const CORRECT,
+    again = const AGAIN,
     before_call = const BEFORE_CALL,
     after_call = const AFTER_CALL,
     is_noted = sym IS_NOTED,
@@ -138,6 +153,7 @@ global_asm!(
 
 unsafe extern "C" {
     static upwell_call: u8;
+    static upwell_after_call: u8;
     static upwell_return: u8;
     static upwell_start_thread: u8;
     static upwell_start_process: u8;
@@ -184,6 +200,13 @@ pub fn frame_of<'a>(next: usize, stack: usize) -> Option<&'a mut Frame> {
     // SAFETY: only a stub calls the gadget, so its frame lies just above the address to return to.
     (next == GADGET.load(SeqCst) + SYSCALL.len())
         .then(|| unsafe { &mut *std::ptr::with_exposed_provenance_mut(stack + size_of::<usize>()) })
+}
+
+/// If a signal has found the thread just behind a stub's call.
+pub fn frame_after_call<'a>(next: usize, stack: usize) -> Option<&'a mut Frame> {
+    // SAFETY: there the frame is at the top of the stack.
+    (next == (&raw const upwell_after_call).addr())
+        .then(|| unsafe { &mut *std::ptr::with_exposed_provenance_mut(stack) })
 }
 
 pub fn dispatch_on() -> bool {

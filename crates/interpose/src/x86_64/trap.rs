@@ -4,17 +4,17 @@ use std::ffi::{c_int, c_void};
 
 use libc::{REG_R8, REG_R9, REG_R10, REG_R11, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 
-use super::stubs::{self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, SET_DISPATCH, SYSCALL, WAKE};
+use super::stubs::{self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, POLLS, SET_DISPATCH, SYSCALL, WAKE};
 use super::thread::Thread;
 use super::threads::{self, Start};
-use super::{deadlines, descriptors, side_stack, signals, table};
+use super::{deadlines, descriptors, interruptions, side_stack, signals, table};
 use crate::hooks::{BEFORE_OUTSIDE_CHANGE, OBSERVER, REWRITER};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
 /// In a signal's details.
 const OF_DISPATCH: c_int = 2;
 const REWRITTEN_PATH_BYTES: usize = 256;
-const ARGUMENTS: [c_int; 6] = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9];
+pub const ARGUMENTS: [c_int; 6] = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9];
 
 enum Outcome {
     Done(i64),
@@ -98,7 +98,7 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
     if deadlines::corrected(call, thread).is_some() || deadlines::countdown(call).is_some() {
         duties |= CORRECT;
     }
-    Outcome::Stub(stubs::for_call(), duties)
+    Outcome::Stub(stubs::for_call(), duties | interruptions::stamp(call.number, call.arguments))
 }
 
 /// Calls the hooks. The error is the call's result, if it is not to be made.
@@ -171,26 +171,31 @@ fn handle_unknown(call: &Syscall, effect: Effect, thread: &Thread) -> Duties {
 /// The stub is about to make the call.
 fn correct(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
     let place = frame.deadline.as_ptr().expose_provenance() as i64;
-    let mut replace = |argument: usize, value: i64| {
-        let register = ARGUMENTS[argument] as usize;
-        Some((register, std::mem::replace(&mut context.uc_mcontext.gregs[register], value)))
-    };
-    frame.replaced = if let Some((argument, deadline)) = deadlines::corrected(&call, Thread::current()) {
+    let registers = &mut context.uc_mcontext.gregs;
+    frame.replaced = Default::default();
+    if let Some((argument, deadline)) = deadlines::corrected(&call, Thread::current()) {
         frame.deadline = deadline;
-        [replace(argument, place), None]
+        frame.replace(registers, argument, place);
     } else if let Some(wait) = deadlines::countdown(&call) {
         (frame.number, frame.deadline) = (wait.number, wait.length);
-        [replace(wait.argument, place), replace(wait.argument + 1, if wait.is_next_the_same { place } else { 0 })]
-    } else {
-        [None; 2]
-    };
+        frame.replace(registers, wait.argument, place);
+        frame.replace(registers, wait.argument + 1, if wait.is_next_the_same { place } else { 0 });
+    }
 }
 
 /// The call has returned to its stub.
-fn finish(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
+fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
     if frame.duties & CORRECT != 0 {
-        for (register, value) in frame.replaced.into_iter().flatten() {
-            context.uc_mcontext.gregs[register] = value;
+        for (argument, value) in std::mem::take(&mut frame.replaced).into_iter().enumerate() {
+            let register = &mut context.uc_mcontext.gregs[ARGUMENTS[argument] as usize];
+            *register = value.unwrap_or(*register);
+            call.arguments[argument] = *register as usize;
+        }
+    }
+    if frame.duties & POLLS != 0 {
+        interruptions::end_poll(frame);
+        if frame.duties & stubs::AGAIN != 0 {
+            return;
         }
     }
     if frame.duties & WAKE != 0 && frame.result != -libc::EINTR as i64 {

@@ -55,6 +55,9 @@ static FORMER_WAITS: Mutex<Vec<(i32, Option<Wait>)>> = Mutex::new(Vec::new());
 
 /// Each thread of a restored process calls it before it goes on, with signals blocked. It may take no lock.
 pub static ON_RESTORED_THREAD: OnceLock<fn()> = OnceLock::new();
+/// Each thread that was stopped calls it as it goes on, unless another signal is due. It may know more of a call that the
+/// stop has cut short than can be found here.
+pub static RESUME_WAIT: OnceLock<fn(&mut libc::ucontext_t)> = OnceLock::new();
 
 const STOPPED: u32 = 0;
 const RESTARTED: u32 = 1;
@@ -168,9 +171,13 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, frame: *m
         me.set_state(RESTARTED);
         me.wait_while(RESTARTED);
     }
+    // SAFETY: it is this thread's own frame, which no other touches once it has been released.
+    let (frame, signals) = (unsafe { &mut *me.frame }, sys::pending_signals() | me.missed_signals.load(SeqCst));
     if me.was_waiting.load(SeqCst) {
-        // SAFETY: it is this thread's own frame, which no other touches once it has been released.
-        waits::interrupt_for(sys::pending_signals() | me.missed_signals.load(SeqCst), unsafe { &mut *me.frame });
+        waits::interrupt_for(signals, frame);
+    }
+    if waits::handlers_due(signals, frame).next().is_none() {
+        RESUME_WAIT.get().inspect(|resume| resume(frame));
     }
     // The return is a system call of glibc's, which may be caught, and this may have interrupted code that blocks `SIGSYS`.
     sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);

@@ -160,19 +160,21 @@ impl Wait {
     }
 }
 
-/// Cuts short the wait to which a thread is going back, if one of these signals would have, had it not been stopped.
-pub fn interrupt_for(signals: u64, frame: &mut libc::ucontext_t) {
+/// The handlers that these signals will run on the thread once it goes on.
+pub fn handlers_due(signals: u64, frame: &libc::ucontext_t) -> impl Iterator<Item = SignalAction> + use<> {
     // SAFETY: the set begins with the kernel's word.
     let unblocked = signals & !unsafe { ptr::from_ref(&frame.uc_sigmask).cast::<u64>().read() };
+    let due = (1..=u64::BITS as i32).filter(move |signal| unblocked >> (signal - 1) & 1 != 0);
+    due.map(SignalAction::of).filter(|action| action.handler > libc::SIG_IGN)
+}
+
+/// Cuts short the wait to which a thread is going back, if one of these signals would have, had it not been stopped.
+pub fn interrupt_for(signals: u64, frame: &mut libc::ucontext_t) {
     let number = arch::interruption(frame).result as c_long;
     let is_never_restarted = [libc::SYS_clock_nanosleep, libc::SYS_nanosleep, libc::SYS_pause].contains(&number)
         || arch::SELECTS.contains(&number)
         || arch::POLLS.iter().any(|(poll, _)| *poll == number);
-    let interrupts = |signal: i32| {
-        let action = SignalAction::of(signal);
-        action.handler > libc::SIG_IGN && (is_never_restarted || action.flags & libc::SA_RESTART as usize == 0)
-    };
-    if (1..=u64::BITS as i32).any(|signal| unblocked >> (signal - 1) & 1 != 0 && interrupts(signal)) {
+    if handlers_due(signals, frame).any(|action| is_never_restarted || action.flags & libc::SA_RESTART as usize == 0) {
         arch::cut_call_short(frame);
     }
 }
