@@ -13,8 +13,8 @@ import threading
 from typing import Any
 
 from upwell._native import GeneratorGuard, Recorder
-from upwell._process import process
-from upwell._recording import recall, record, site_of, unrecorded
+from upwell._process import process, thread
+from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._worker.inputs import branches, entropy, importing, sites
 from upwell._worker.overlap.spawning import here
 
@@ -23,6 +23,7 @@ _MAIN, _UNRECORDED = 0, -1
 """In place of a branch. The second is for the threads that have none."""
 _MAX_RESTING = 4096
 """The states of no more branches are kept. One that draws again after so many others have is given a new seed."""
+_HAS_OWN_STATE = site_of("a state of its own")
 _NO_NEW_SEED = b""
 """Recorded by an async actor's call, since another may draw after it in the same turn, and then show its number."""
 
@@ -121,9 +122,9 @@ class Generator(abc.ABC):
 
     def _prepare(self, branch: int) -> None:
         stream = self._stream
-        if self.has_a_state_for_each_branch and not process.actor and not stream.is_chosen:
-            self._switch_to(branch)
-            if branch != _MAIN:
+        if self.has_a_state_for_each_branch and not stream.is_chosen:
+            self._switch_to(self._holder_in_actor(branch) if process.actor else branch)
+            if self._holder != _MAIN:
                 return
         if stream.state is not None:
             self.set_state(stream.state)
@@ -137,6 +138,18 @@ class Generator(abc.ABC):
         if stream.seed:
             self.set_seed(stream.seed + self.name.encode())
             stream.seed = None
+
+    def _holder_in_actor(self, branch: int) -> int:
+        """A call's own event loop may be preempted between two coroutines, at a place that no replay can find again."""
+        own = Recorder.branch()
+        if not (own and own.id and here.strand) or here.strand.loop:
+            return _MAIN
+        holder, site = hash((own.step, branch)), self._site ^ _HAS_OWN_STATE
+        if not Recorder.seeding_site(site):
+            return holder if holder == self._holder or holder in self._resting else _MAIN
+        # The first release's branches drew from the actor's stream, and recorded nothing.
+        is_new = not (Recorder.is_replaying() or (thread.run and thread.run.finished))
+        return holder if replayed(site, lambda: is_new) else _MAIN
 
     def _switch_to(self, branch: int) -> None:
         if branch == self._holder:
