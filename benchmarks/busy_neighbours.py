@@ -12,7 +12,7 @@ import upwell
 @upwell.remote(num_cpus=1)
 def spin_until(end_s: float) -> float:
     """Returns the processor time that it was given."""
-    with upwell.unrecorded():
+    with upwell.unrecorded(saves=False):
         began_s = time.thread_time()
         while time.time() < end_s:
             sum(range(10_000))

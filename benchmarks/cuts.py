@@ -128,7 +128,7 @@ class Measured:
         self._step, self._cutter = SUBJECTS[subject](), _native.Cutter(compares_all=compares_all)
 
     def begin(self) -> None:
-        with upwell.unrecorded(), tempfile.TemporaryFile() as image:
+        with upwell.unrecorded(saves=False), tempfile.TemporaryFile() as image:
             writer = _native.capture_image(image.fileno(), **self._find_options())
             assert isinstance(writer, _native.ImageWriter)
             index = writer.wait().index
@@ -140,7 +140,7 @@ class Measured:
 
     def step(self, number: int) -> object:
         reply = self._step(number)
-        with upwell.unrecorded():
+        with upwell.unrecorded(saves=False):
             began_s = time.perf_counter()
             try:
                 delta = self._cutter.cut(**self._options)

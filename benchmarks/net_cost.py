@@ -94,9 +94,9 @@ def h5py(folder: str) -> Step:
 
 
 def sqlite(folder: str) -> Step:
-    with upwell.unrecorded():
+    with upwell.unrecorded(saves=False):
         (database := sqlite3.connect(f"{folder}/data.db")).execute("create table rows (number)")
-    return upwell.unrecorded()(lambda: (database.execute("insert into rows values (1)"), database.commit()))
+    return upwell.unrecorded(saves=False)(lambda: (database.execute("insert into rows values (1)"), database.commit()))
 
 
 def asyncio_over_tcp(_folder: str) -> Step:
@@ -113,9 +113,9 @@ def asyncio_over_tcp(_folder: str) -> Step:
             writer.write(b"line\n")
             await reader.readline()
 
-    with upwell.unrecorded():
+    with upwell.unrecorded(saves=False):
         reader, writer = (loop := asyncio.new_event_loop()).run_until_complete(connect())
-    return upwell.unrecorded()(lambda: loop.run_until_complete(exchange()))
+    return upwell.unrecorded(saves=False)(lambda: loop.run_until_complete(exchange()))
 
 
 CASES = (

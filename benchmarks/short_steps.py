@@ -13,7 +13,7 @@ class Simulator:
         self.steps = 0
 
     def step(self, step_ms: float) -> int:
-        with upwell.unrecorded():
+        with upwell.unrecorded(saves=False):
             end_s = time.thread_time() + step_ms / 1e3
             while time.thread_time() < end_s:
                 sum(range(100))

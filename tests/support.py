@@ -101,7 +101,7 @@ def crash():
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-@upwell.unrecorded()
+@upwell.unrecorded(saves=False)
 def attempt(path):
     """Counts its calls in a file, from 1, across processes. The net is not shown that, or an actor would be saved."""
     return excused(_count)(path)
@@ -113,7 +113,7 @@ def _count(path):
         return tally.tell()
 
 
-@upwell.unrecorded()
+@upwell.unrecorded(saves=False)
 def unreplayable():
     """Other bytes on every attempt. They are no entropy, for which an actor would be checkpointed."""
     return hashlib.shake_256(b"%d" % time.time_ns()).digest(8)

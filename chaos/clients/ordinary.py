@@ -39,7 +39,7 @@ class Sink:
         return self.items
 
 
-@upwell.unrecorded()
+@upwell.unrecorded(saves=False)
 def die_once(marker):
     if not marker.exists():
         marker.touch()

@@ -26,7 +26,7 @@ def digest(*parts) -> str:
     return hashlib.sha256(" ".join(map(str, parts)).encode()).hexdigest()[:16]
 
 
-@upwell.unrecorded()
+@upwell.unrecorded(saves=False)
 def noise() -> str:
     """If the engine replayed it, or saw it as it does entropy, no attempt could ever differ from another."""
     return hashlib.shake_256(b"%d %d" % (os.getpid(), time.time_ns())).hexdigest(8)
@@ -86,7 +86,7 @@ def tree(name, size, depth):
 
 
 @functools.cache
-@upwell.unrecorded()
+@upwell.unrecorded(saves=False)
 def diary(folder: Path) -> record.Writer:
     """The checker must hear what each attempt sees, replays too."""
     return record.Writer(folder, f"worker-{noise()}")

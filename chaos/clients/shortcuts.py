@@ -43,7 +43,7 @@ def sight(folder: Path, name: str, value, by: str, **more) -> None:
     diary(folder).note("saw", name=name, value=value, by=by, **more)
 
 
-@upwell.unrecorded()
+@upwell.unrecorded(saves=False)
 def take_cue(folder: Path) -> None:
     """If a fault is waiting for this moment, freezes this worker's node, so that nothing more can be saved.
 

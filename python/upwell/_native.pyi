@@ -805,7 +805,7 @@ class Gate:
     def __new__(cls, session: Session) -> Gate: ...
     @property
     def changes(self) -> int:
-        """How often a logged change to the outside has left the chain behind."""
+        """How many logged changes to the outside have been announced."""
 
     def arm(self) -> None:
         """From the next output on, each waits for a cut."""
@@ -825,10 +825,13 @@ class Gate:
     def cover(self, waits: bool) -> None:
         """Has a cut taken. If it `waits`, that has then been saved, or else the chain is known to be behind."""
 
+    def wish_for_cut(self) -> None:
+        """Has one taken soon, even if no output needs it."""
+
     def may_cut(self) -> bool:
         """Whether the process has nothing left to replay, as far as it knows."""
 
-    def send(self, link: Outgoing, *, is_base: bool) -> bool:
+    def send(self, link: Outgoing, *, is_base: bool, is_reserve: bool) -> bool:
         """Returns whether the node keeps it. The outputs leave either way."""
 
     def take_deltas(self) -> list[Any]:

@@ -169,6 +169,8 @@ class Process:
         """The name, the driver and the `max_retries` of the latest, for the sake of its other threads."""
         self.actor: HostedActor | None = None
         self.cuts_tried = 0
+        self.stopped_s = 0.0
+        """For how long cuts have kept its threads from running."""
         self.begin_turns: Callable[[FrameType], Any] | None = None
         """If an actor's own code is behind that frame, it takes turns from now on, and this gives the strand."""
         self.stray_directory: str | None = None

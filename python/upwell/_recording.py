@@ -24,25 +24,27 @@ told: dict[tuple[str, Any], Any] = {}
 """Where this task or actor has been told that it runs, now or before it was recovered, by kind and by value."""
 
 
-def unrecorded() -> _Unrecorded:
+def unrecorded(*, saves: bool = True) -> _Unrecorded:
     """Keeps what this thread reads from clocks, entropy and files out of the cluster's log. It is also a decorator.
 
-    Use it for secrets, and for timings that a replay must not repeat. A replay reads clocks and files afresh, so it
-    differs if they decide a call or an actor's reply. An actor that draws entropy here is checkpointed with its reply.
+    A replay reads those afresh. In case they decide a call, an item or an actor's reply, the process is saved with
+    that. `saves=False` forbids this for a task's secrets, and spares an actor the cost for timings that decide nothing.
     """
-    return _Unrecorded() if sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.") else _UsersUnrecorded()
+    is_engines = sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.")
+    return _Unrecorded() if is_engines else _SavedUnrecorded() if saves else _UsersUnrecorded()
 
 
 class _Pause(threading.local):
     hides_noise = False
-    """The innermost `unrecorded` is an actor's own. A task is not saved for one, since its secret would be with it."""
+    """The innermost `unrecorded` is an actor's own."""
 
 
 pause = _Pause()
 after_pause: list[Callable[[], None]] = []
 """Each is called as an actor's own outermost `unrecorded` ends."""
 step_with_secrets: bytes | None = None
-"""The last that has used `unrecorded` itself."""
+step_with_unrecorded: bytes | None = None
+"""The last that has used `unrecorded` itself with `saves=False`, and the last that has without."""
 
 
 class _Unrecorded:
@@ -73,16 +75,30 @@ class _UsersUnrecorded(_Unrecorded):
     _is_users = True
 
     def __enter__(self) -> None:
-        global step_with_secrets
         if branch := Recorder.branch():
-            step_with_secrets = branch.step
+            self._note_step(branch.step)
         Recorder.note_unrecorded()
         super().__enter__()
+
+    def _note_step(self, step: bytes) -> None:
+        global step_with_secrets
+        step_with_secrets = step
 
     def __exit__(self, *_: object) -> None:
         super().__exit__()
         for listener in () if pause.hides_noise else after_pause:
             listener()
+
+
+class _SavedUnrecorded(_UsersUnrecorded):
+    def _note_step(self, step: bytes) -> None:
+        global step_with_unrecorded
+        step_with_unrecorded = step
+        Noise.note()
+
+    def __exit__(self, *_: object) -> None:
+        Noise.note()
+        super().__exit__()
 
 
 class Excuse:

@@ -250,6 +250,8 @@ pub struct Cut {
     pub has_all_holds: bool,
     /// The steps that the process is in the middle of.
     pub begun: Vec<TaskId>,
+    /// A replay may do better, so this is used only if that differs.
+    pub is_reserve: bool,
 }
 
 /// How a submitted script's node is to finish its step, if its process exits or has crashed for the last

@@ -107,14 +107,19 @@ impl Gate {
         self.client().cover(&self.session.get().host(py), waits).or_raise()
     }
 
+    fn wish_for_cut(&self) -> PyResult<()> {
+        self.client().wish_for_cut().or_raise()
+    }
+
     fn may_cut(&self) -> PyResult<bool> {
         self.client().may_cut().or_raise()
     }
 
-    #[pyo3(signature = (link, *, is_base))]
-    fn send(&self, link: &Bound<PyAny>, is_base: bool) -> PyResult<bool> {
+    #[pyo3(signature = (link, *, is_base, is_reserve))]
+    fn send(&self, link: &Bound<PyAny>, is_base: bool, is_reserve: bool) -> PyResult<bool> {
         let source = Source::new(Some(&self.session.get().client), link)?;
-        let sealed = self.sealed.lock().take().ok_or_else(|| PyRuntimeError::new_err("no cut has been taken"))?;
+        let mut sealed = self.sealed.lock().take().ok_or_else(|| PyRuntimeError::new_err("no cut has been taken"))?;
+        sealed.seal.is_reserve = is_reserve;
         *self.loans.lock() = sealed.holdings.loans.iter().copied().collect();
         self.client().send(&self.session.get().host(link.py()), sealed, &source.outgoing(), is_base).or_raise()
     }

@@ -20,7 +20,9 @@ pyo3::create_exception!(upwell._native, ImageRefused, PyRuntimeError, "The image
 
 pub fn declined(py: Python, why: Declined) -> PyErr {
     let error = SnapshotDeclined::new_err(why.to_string());
-    error.value(py).setattr("is_passing", matches!(why, Declined::Failed(_))).err().unwrap_or(error)
+    let is_for_socket = matches!(&why, Declined::Descriptor { target, .. } if target.starts_with("socket:"));
+    let facts = [("is_passing", matches!(why, Declined::Failed(_))), ("is_for_socket", is_for_socket)];
+    facts.into_iter().try_for_each(|(name, fact)| error.value(py).setattr(name, fact)).err().unwrap_or(error)
 }
 
 pub fn refused(why: Refused) -> PyErr {

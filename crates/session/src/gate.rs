@@ -63,6 +63,8 @@ pub(crate) struct Gate {
     /// Something that is held needs a cut, beyond what the one under way covers.
     is_due: bool,
     due_by: Option<Time>,
+    /// Another cut is wanted soon, though nothing waits for it.
+    is_stale: bool,
     /// A cut is under way, and covers so many of those that are held.
     sealed: Option<usize>,
     /// It was told to open meanwhile, and to be left so.
@@ -72,6 +74,7 @@ pub(crate) struct Gate {
     awaits_verdict: bool,
     changes: u64,
     has_chain: bool,
+    is_in_reserve: bool,
     /// Each that the chain holds, unless it is behind.
     holds: Option<BTreeSet<ObjectId>>,
     /// Otherwise those are what it was to hold after a cut that was given up.
@@ -84,6 +87,8 @@ pub(crate) struct Gate {
 #[derive(Debug)]
 pub struct Seal {
     pub begun: Vec<TaskId>,
+    /// As in [`Cut`].
+    pub is_reserve: bool,
     holds: Vec<ObjectId>,
     has_all_holds: bool,
 }
@@ -106,7 +111,7 @@ impl Gate {
     }
 
     pub fn has_lapsed(&self) -> bool {
-        self.position == Position::Ajar
+        self.position == Position::Ajar || (self.is_stale && self.position == Position::Closed)
     }
 
     pub fn has_verdict(&self) -> bool {
@@ -140,7 +145,8 @@ impl Gate {
     }
 
     fn must_hold(&mut self, request: &Request) -> bool {
-        let is_exempt = self.is_bypassed && !request.confirm && request.within.is_none();
+        let is_exempt =
+            self.is_bypassed && !request.confirm && request.within.is_none() && !self.rests_on_held(request);
         match (self.position, class_of(request), &request.op) {
             (Position::Open, ..) | (_, Class::Free, _) => false,
             (_, _, Op::Submit { .. } | Op::Put { .. } | Op::Get(_) | Op::Wait { .. }) if is_exempt => false,
@@ -158,8 +164,20 @@ impl Gate {
             // It is what a change to the outside waits for, with the gate left ajar on purpose.
             (Position::Ajar, _, Op::Flush) => false,
             (Position::Ajar, class, _) => class == Class::Output,
+            // The job would be replayed first, and that must know of the change.
+            (.., Op::Inputs { is_provisional: true, .. }) if self.is_in_reserve && self.is_settled() => {
+                self.release(None, self.held.len());
+                false
+            }
             (Position::Closed, class, _) => class != Class::Follower || !self.is_settled(),
         }
+    }
+
+    /// The node would meet an object's name before the request that makes it, and then refuse that.
+    fn rests_on_held(&self, request: &Request) -> bool {
+        let (made, mut rests) = (BTreeSet::from_iter(self.held.iter().flat_map(|(it, _)| made_by(it))), false);
+        request.op.for_each_named(|id| rests |= made.contains(&id));
+        rests
     }
 
     fn releases_any(&self, objects: &[ObjectId]) -> bool {
@@ -192,7 +210,8 @@ impl Gate {
             return;
         }
         if self.position == Position::Closed {
-            let notice = self.holds.take().map(|_| (Op::Uncover, Vec::new()));
+            let is_ours = self.has_chain || self.awaits_verdict;
+            let notice = self.holds.take().filter(|_| is_ours).map(|_| (Op::Uncover, Vec::new()));
             self.release(notice, self.held.len());
         }
         (self.position, self.is_due, self.due_by, self.riding_bytes) = (position, false, None, 0);
@@ -245,7 +264,7 @@ impl<I: RecordedInputs> Session<I> {
         }
     }
 
-    /// How often [`Session::uncover`] has been called.
+    /// How many changes to the outside have been announced.
     pub fn changes(&self) -> u64 {
         self.gate.changes
     }
@@ -258,9 +277,27 @@ impl<I: RecordedInputs> Session<I> {
     /// Asks for a cut even if no output does, so that the chain is current and nothing is held.
     pub fn ask_for_cut(&mut self) {
         self.sort_outputs();
-        if self.gate.position == Position::Ajar || self.gate.has_holding() {
+        if self.gate.has_lapsed() || self.gate.has_holding() {
             (self.gate.position, self.gate.is_due) = (Position::Closed, true);
         }
+    }
+
+    /// Has a cut taken from now on, unless the gate is open, even if the chain is current and nothing is held.
+    pub fn demand_cut(&mut self) {
+        self.gate.is_stale = true;
+        self.ask_for_cut();
+    }
+
+    /// The same, but it may wait a moment for an output that would need one anyway.
+    pub fn wish_for_cut(&mut self) {
+        self.gate.is_stale = true;
+    }
+
+    /// As [`Session::uncover`], for a thread that can wait for a cut. That finds it in its change, and is kept in reserve.
+    /// A change that `follows_up` the last, as one of a run of appends does, can do with that one's cut.
+    pub fn cut_for_change(&mut self, follows_up: bool) {
+        self.gate.changes += 1;
+        if follows_up && self.gate.is_in_reserve { self.wish_for_cut() } else { self.demand_cut() }
     }
 
     /// Whether the next cut can be a delta, as far as the node goes.
@@ -305,7 +342,7 @@ impl<I: RecordedInputs> Session<I> {
         self.sort_outputs();
         let gate = &mut self.gate;
         (gate.position, gate.sealed) = (Position::Closed, Some(gate.held.len()));
-        (gate.is_due, gate.due_by, gate.riding_bytes) = (false, None, 0);
+        (gate.is_due, gate.is_stale, gate.due_by, gate.riding_bytes) = (false, false, None, 0);
         if may_have_more {
             refs.extend(gate.holds.iter().flatten().copied().chain(gate.held.iter().flat_map(|(it, _)| made_by(it))));
         }
@@ -314,20 +351,20 @@ impl<I: RecordedInputs> Session<I> {
         let holds = refs.iter().copied().filter(|id| earlier.is_none_or(|earlier| !earlier.contains(id))).collect();
         let has_all_holds = earlier.is_none();
         gate.holds = Some(refs);
-        Seal { begun, holds, has_all_holds }
+        Seal { begun, is_reserve: false, holds, has_all_holds }
     }
 
     pub fn send_cut(&mut self, seal: Seal, state: Value, is_base: bool, blobs: Vec<Staged>) {
         self.sort_outputs();
-        let Seal { begun, mut holds, mut has_all_holds } = seal;
+        let Seal { begun, is_reserve, mut holds, mut has_all_holds } = seal;
         let gate = &mut self.gate;
         if is_base && !mem::replace(&mut has_all_holds, true) {
             holds = gate.holds.iter().flatten().copied().collect();
         }
         let count = gate.sealed.expect("it was sealed");
-        let cut = Cut { requests: count as u32, state, is_base, holds, has_all_holds, begun };
+        let cut = Cut { requests: count as u32, state, is_base, holds, has_all_holds, begun, is_reserve };
         gate.release(Some((Op::Cut(cut.into()), blobs)), count);
-        (gate.awaits_verdict, gate.are_holds_sent) = (true, true);
+        (gate.awaits_verdict, gate.are_holds_sent, gate.is_in_reserve) = (true, true, is_reserve);
         gate.unseal();
     }
 
@@ -347,6 +384,7 @@ impl<I: RecordedInputs> Session<I> {
         let applied = mem::take(&mut gate.held);
         assert_eq!(gate.sealed, Some(applied.len()), "nothing is said between a seal and its cut");
         gate.released.clear();
+        gate.is_in_reserve = false;
         (gate.sealed, gate.opens_to, gate.awaits_verdict, gate.has_chain) = (None, None, false, true);
         let on_lease = applied.iter().filter(|(request, _)| may_have_more && request.within.is_none());
         holds.extend(on_lease.flat_map(|(request, _)| made_by(request)));

@@ -53,6 +53,11 @@ pub fn run_with_cuts(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against_any(Setup { cut_percent: 70, ..Setup::draw(seed) }, trace.into())
 }
 
+/// The same, but half of the cuts are used only if a replay differs.
+pub fn run_with_reserves(seed: u64, trace: impl Into<Trace>) -> Report {
+    run_against_any(Setup { cut_percent: 70, reserve_percent: 50, ..Setup::draw(seed) }, trace.into())
+}
+
 fn run_against_any(mut setup: Setup, trace: Trace) -> Report {
     let draw_nemesis = match setup.seed % 8 {
         0 | 1 => Nemesis::draw_dense,
@@ -75,6 +80,7 @@ fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) 
         workload.add_scenes_for_running_ahead(seed, nodes);
     }
     workload.library.cut_percent = setup.cut_percent;
+    workload.library.reserve_percent = setup.reserve_percent;
     let Workload { library, scripts } = workload;
     let mut simulation = Simulation::new(setup, library, trace);
     let verdict = catching_panics(|| {

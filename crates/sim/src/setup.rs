@@ -24,6 +24,7 @@ pub struct Setup {
     pub ahead_percent: usize,
     /// As in the library.
     pub cut_percent: usize,
+    pub reserve_percent: usize,
     pub limits: Limits,
     pub costs: Costs,
     /// A run that needs more events than this has a storm in it.
@@ -59,6 +60,7 @@ impl Setup {
             cpus_per_node: 2,
             ahead_percent: 0,
             cut_percent: 0,
+            reserve_percent: 0,
             max_events: MAX_EVENTS_PER_MACHINE * machines as u64,
             limits: Limits::default(),
             costs: Costs {

@@ -96,3 +96,9 @@ fn workers_that_go_on_from_cuts_keep_every_promise() {
         (0..50).map(|seed| run_with_cuts(seed, Detail::Nothing).simulation.restores_from_cuts()).sum();
     assert!(restores > 50, "only {restores} workers went on from a cut");
 }
+
+#[test]
+fn so_do_those_whose_cuts_are_kept_in_reserve() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    assert_eq!(run_seeds(0..300, threads, upwell_sim::run_with_reserves), []);
+}

@@ -34,6 +34,8 @@ _IN_TLS = {
 _TRACE_SIGNAL = 16
 """`SIGSTKFLT`, which nothing else sends, and which does not queue."""
 
+_trace: int | None = None
+
 
 def install() -> None:
     with contextlib.suppress(OSError):  # Its node has found the same, and `upwell status` says so.
@@ -50,13 +52,19 @@ def install() -> None:
 
 def begin() -> None:
     """For a new worker."""
+    global _trace
     if folder := os.environ.get("UPWELL_TRACE_NOISE"):
         with out_of_the_way():
-            trace = os.open(os.path.join(folder, str(os.getpid())), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-        faulthandler.register(_TRACE_SIGNAL, trace, all_threads=False)
-        Noise.trace(trace, _TRACE_SIGNAL)
+            _trace = os.open(os.path.join(folder, str(os.getpid())), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        faulthandler.register(_TRACE_SIGNAL, _trace, all_threads=False)
+        Noise.trace(_trace, _TRACE_SIGNAL)
     Noise.start_net()
     Noise.set_excuse(Excuse.ALL)  # But for while it runs the user's code.
+
+
+def trace(line: str) -> None:
+    if _trace is not None:
+        os.write(_trace, f"{line}\n".encode())
 
 
 def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None:

@@ -43,8 +43,9 @@ class CheckpointPolicy:
         """For a call that may overlap others. Its checkpoint goes with the next reply that does not."""
         if gpus.are_present:
             actor.look_for_gpu()
-        if _is_noisy(actor) and actor.is_due_for_noise(run):
-            actor.has_unsaved_noise = True
+        if _is_noisy(actor):
+            self._snapshots.cuts.begin(is_needed=True)
+            actor.has_unsaved_noise |= not self._snapshots.cuts.cover_outputs() and actor.is_due_for_noise(run)
         is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable and not self._would_flush()
         return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
 
@@ -57,6 +58,9 @@ class CheckpointPolicy:
         is_new = run.kind == "constructor"
         needs_pickle = actor.is_due_at_birth(run) if is_new else made.has_news and actor.look_for_shared_files()
         is_noisy, locked = _is_noisy(actor), self._snapshots.locked_files
+        if is_noisy and actor.background:
+            self._snapshots.cuts.begin(is_needed=True)
+            is_noisy = not self._snapshots.cuts.cover_outputs()
         return bool(
             needs_pickle
             or actor.settings.checkpoint == "every_call"

@@ -1,5 +1,4 @@
-# Bug R8: open.
-# Symptom: "got False, expected"
+# Bug R8: fixed.
 """An actor stamps its entries with the time under `unrecorded`. After its worker's death it is dead for good. It
 should come back with the stamps that it gave."""
 

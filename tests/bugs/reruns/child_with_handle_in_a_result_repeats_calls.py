@@ -1,5 +1,4 @@
-# Bug R2: open.
-# Symptom: "applied, 60 distinct, expected 60 applied"
+# Bug R2: fixed.
 """A task gives each of 60 children a token that nothing records, and another task's result, a list of actors. Nothing
 shows that they call one, so after a node kill the early ones run anew, and the actor has their rows twice."""
 

@@ -1,6 +1,6 @@
 # Bug R511: fixed.
-"""An actor's threads wait in C with timeouts, by `epoll_wait`, on sockets and for a signal, and do not try again if that
-is interrupted. The cut that goes with a reply interrupts them. Each should end as it would have."""
+"""An actor's threads wait in C with timeouts, by `epoll_wait`, on sockets and for a signal, and do not try again if
+that is interrupted. The cut that goes with a reply interrupts them. Each should end as it would have."""
 
 import ctypes
 import errno

@@ -1,5 +1,4 @@
-# Bug R9: open.
-# Symptom: ", expected (60, 1)"
+# Bug R9: fixed.
 """A generator task marks each of its items with one token, which nothing records. After a node kill its reader has the
 first run's token on half of them, and the second's on the rest. It should have all 60, with one token."""
 

@@ -274,8 +274,20 @@ impl<'a> Recorder<'a> {
     /// Saves what the thread has read so far, since it is about to change the world by it, or has just done so.
     /// Unless it `waits`, that is only sent to the node.
     pub fn save(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
-        let Some(session @ Session { author, .. }) = self.session() else { return Ok(()) };
-        crate::Gate(session).uncover(host)?;
+        self.session().map_or(Ok(()), |session| crate::Gate(session).uncover(host))?;
+        self.save_tape(host, waits, has_marker)
+    }
+
+    /// The same for a thread that can wait for a cut, so that the job's chain stays of use.
+    pub fn save_with_cut(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
+        let Some(session) = self.session() else { return Ok(()) };
+        session.author.exchange.open()?.session.cut_for_change(!waits);
+        self.save_tape(host, waits, has_marker)?;
+        crate::Gate(session).await_release(host)
+    }
+
+    fn save_tape(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
+        let Some(Session { author, .. }) = self.session() else { return Ok(()) };
         let mut state = author.exchange.open()?;
         let (id, number) = if OwnTape::is_mounted() {
             // Its tape is among the turns, which go ahead of any request.

@@ -37,7 +37,7 @@ pub struct Frozen<'a> {
 
 /// A cut that the gate is waiting for.
 pub struct Sealed {
-    seal: Seal,
+    pub seal: Seal,
     pub holdings: Holdings,
 }
 
@@ -52,11 +52,18 @@ impl<'a> Gate<'a> {
 
     /// Ahead of a change to the outside that is logged. No cut from before it is used once this has returned.
     pub(crate) fn uncover(self, host: &impl Host) -> Result<(), Error> {
-        let mut state = self.0.author.exchange.open()?;
-        state.session.uncover();
-        let is_settled = state.session.is_met(session::Want::Release);
-        drop(state);
+        self.0.author.exchange.open()?.session.uncover();
+        self.await_release(host)
+    }
+
+    /// As [`Gate::settle`], and it does not give way to other threads unless it must.
+    pub(crate) fn await_release(self, host: &impl Host) -> Result<(), Error> {
+        let is_settled = self.0.author.exchange.open()?.session.is_met(session::Want::Release);
         if is_settled { Ok(()) } else { self.settle(host, false) }
+    }
+
+    pub fn wish_for_cut(self) -> Result<(), Error> {
+        self.0.author.exchange.open().map(|mut state| state.session.wish_for_cut())
     }
 
     pub fn changes(self) -> Result<u64, Error> {

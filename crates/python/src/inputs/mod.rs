@@ -179,7 +179,7 @@ impl Recorder {
     #[staticmethod]
     #[pyo3(signature = (*, waits=true, has_marker=false))]
     fn save(py: Python, waits: bool, has_marker: bool) -> PyResult<()> {
-        recorder().map_or(Ok(()), |it| it.save(&Interpreter::new(py), waits, has_marker)).or_raise()
+        recorder().map_or(Ok(()), |it| it.save_with_cut(&Interpreter::new(py), waits, has_marker)).or_raise()
     }
 
     #[staticmethod]

@@ -78,7 +78,8 @@ impl Work {
         let memories = self.steps.iter().map(|step| &step.thread.memory).chain(self.actor.iter().map(|it| &it.memory));
         let mut refs: BTreeSet<_> = memories.flat_map(|memory| memory.refs()).chain(self.on_lease()).collect();
         refs.retain(|id| Some(*id) != self.cuts.actor);
-        let seal = self.caller.session.seal(refs, false);
+        let mut seal = self.caller.session.seal(refs, false);
+        seal.is_reserve = cx.library.reserve_percent > 0 && cx.rng.percent(cx.library.reserve_percent);
         let own = cx.copies.processes.len();
         self.cuts.last = Some(own);
         cx.copies.processes.push(self.clone());

@@ -142,6 +142,8 @@ pub struct Library {
     pub capture_percent: usize,
     /// How often a step has its worker send cuts with its outputs from then on.
     pub cut_percent: usize,
+    /// How many of those are only kept in reserve.
+    pub reserve_percent: usize,
     /// A worker may find that it cannot restore those, or any checkpoint that has the history behind it.
     pub has_unlike_machines: bool,
     /// Added to every argument list and small value, to make logs grow.

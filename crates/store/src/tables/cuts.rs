@@ -3,12 +3,16 @@
 //! While every output has come with a cut, a new worker goes on from the last one, and nothing that was shown runs again.
 //! The job's history is kept beside the chain. It is replayed if an output has had to leave without a cut, if no machine
 //! can restore the chain, or if that holds a step which is bound to crash.
+//!
+//! A cut may hold less than a replay would bring back, such as a connection. The chain is then *in reserve*: the job is
+//! replayed, and goes on from the cut after all if that replay differs.
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{Conditions, Kind, ObjectId, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::job::Job;
+use super::record::{By, Record};
 use super::submissions::admit_copied;
 use super::{Effect, Tables};
 
@@ -19,8 +23,15 @@ pub struct Chain {
     /// What the process had refs to at the last cut, and perhaps more.
     holds: Vec<ObjectId>,
     pub begun: Vec<Begun>,
-    /// No output has left since the last cut.
-    is_current: bool,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Standing {
+    /// An output has left since the last cut.
+    Behind,
+    Current,
+    InReserve,
 }
 
 /// A step that a cut has found running.
@@ -39,6 +50,7 @@ pub struct Link {
     pub holds: Vec<ObjectId>,
     pub has_all_holds: bool,
     pub begun: Vec<Begun>,
+    pub is_reserve: bool,
 }
 
 impl Chain {
@@ -48,7 +60,9 @@ impl Chain {
 
     /// The actor is to go on as if it had not been called, and no single call can be taken out of a process.
     pub(super) fn handle_skip(&mut self, index: u64) {
-        self.is_current &= !self.has_begun(index);
+        if self.has_begun(index) {
+            self.standing = Standing::Behind;
+        }
     }
 
     pub(super) fn has_begun(&self, index: u64) -> bool {
@@ -66,22 +80,35 @@ impl Job {
         self.any_chain().is_some()
     }
 
+    fn chain_mut(&mut self) -> Option<&mut Chain> {
+        self.annex.as_mut()?.chain.as_deref_mut()
+    }
+
     /// The one that a new worker would go on from.
-    ///
+    pub fn current_chain(&self) -> Option<&Chain> {
+        self.usable_chain(Standing::Current)
+    }
+
+    pub fn has_reserve(&self) -> bool {
+        self.usable_chain(Standing::InReserve).is_some()
+    }
+
     /// A savepoint takes away its step's arguments and the front of its history. So a chain that has yet to begin that
     /// step never could, and the worker goes on from the savepoint.
-    pub fn current_chain(&self) -> Option<&Chain> {
+    fn usable_chain(&self, standing: Standing) -> Option<&Chain> {
         let mut saved = self.annex.iter().flat_map(|annex| annex.savepoints.keys()).filter(|it| self.is_open(**it));
-        self.any_chain().filter(|chain| chain.is_current && saved.all(|index| chain.has_begun(*index)))
+        self.any_chain().filter(|chain| chain.standing == standing && saved.all(|index| chain.has_begun(*index)))
     }
 }
 
-pub(super) fn extend(tables: &mut Tables, id: TaskId, Link { state, is_base, holds, has_all_holds, begun }: Link) {
+pub(super) fn extend(tables: &mut Tables, id: TaskId, link: Link) {
+    let Link { state, is_base, holds, has_all_holds, begun, is_reserve } = link;
+    let standing = if is_reserve { Standing::InReserve } else { Standing::Current };
     let mut freed = Vec::from_iter(admit_copied(tables, &state));
     tables.objects.hold_all(state.holds().chain(holds.iter().copied()));
     let slot = &mut tables.jobs.named(id).annex.get_or_insert_default().chain;
     if is_base {
-        let chain = Chain { base: state, deltas: Vec::new(), holds, begun, is_current: true };
+        let chain = Chain { base: state, deltas: Vec::new(), holds, begun, standing };
         freed.extend(slot.replace(chain.into()).iter().flat_map(|earlier| earlier.holds()));
     } else {
         let chain = slot.as_mut().expect("a delta follows a base");
@@ -90,18 +117,33 @@ pub(super) fn extend(tables: &mut Tables, id: TaskId, Link { state, is_base, hol
         }
         chain.deltas.push(state);
         chain.holds.extend(holds);
-        (chain.begun, chain.is_current) = (begun, true);
+        (chain.begun, chain.standing) = (begun, standing);
     }
     tables.objects.release_gradually(freed, tables.release_ration());
 }
 
 /// The chain stays for its worker to add to, but keeps nothing else alive meanwhile.
 pub(super) fn uncover(tables: &mut Tables, id: TaskId) {
-    if let Some(chain) = tables.jobs.named(id).annex.as_mut().and_then(|annex| annex.chain.as_mut()) {
-        chain.is_current = false;
+    if let Some(chain) = tables.jobs.named(id).chain_mut() {
+        chain.standing = Standing::Behind;
         let freed = std::mem::take(&mut chain.holds);
         tables.objects.release_gradually(freed, tables.release_ration());
     }
+}
+
+/// A worker that replays a job knows nothing of its reserve, so it does not say when it has got further than that.
+pub(super) fn outdate_reserve(tables: &mut Tables, record: &Record) {
+    if let Record::Submit { by: By::Step { step, .. }, .. } | Record::Finish { step, .. } | Record::Yield { step, .. } =
+        record
+        && let Some(chain) = tables.jobs.get_mut(&step.job).and_then(Job::chain_mut)
+        && chain.standing == Standing::InReserve
+    {
+        chain.standing = Standing::Behind;
+    }
+}
+
+pub(super) fn turn_to_reserve(tables: &mut Tables, id: TaskId) {
+    tables.jobs.named(id).chain_mut().expect("it has one").standing = Standing::Current;
 }
 
 pub(super) fn discard(tables: &mut Tables, id: TaskId) {

@@ -224,6 +224,8 @@ pub enum Record {
     FallBackFromChain(TaskId),
     /// No more of this program is to be started.
     Stop(CallerId),
+    /// The job's replay has differed, so it goes on from the chain that it has in reserve.
+    TurnToReserve(TaskId),
 }
 
 /// Who asked, and so who holds what was made.

@@ -16,6 +16,7 @@ use super::{
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
     let d = &mut delivery;
     let tables = &mut *d.tables;
+    cuts::outdate_reserve(tables, &record);
     match record {
         Record::Submit { by, spec } => submissions::submit(d, by, spec),
         Record::Refuse { by, spec, failure } => submissions::refuse(d, by, &spec, &failure),
@@ -82,6 +83,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Uncover(job) => cuts::uncover(tables, job),
         Record::DropChain(job) => cuts::discard(tables, job),
         Record::FallBackFromChain(job) => cuts::fall_back(d, job),
+        Record::TurnToReserve(job) => cuts::turn_to_reserve(tables, job),
         Record::Unfit { job, node } => savepoints::shun(d, job, node),
         Record::Farewell(actor) => super::errands::bid_farewell(d, actor),
         Record::LetGo { job, before, running, actors } => {

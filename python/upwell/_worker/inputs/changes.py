@@ -258,7 +258,7 @@ class _Change:
                 is_empty = self._needs_empty_folder() and self._is_folder_empty()
                 stem = entropy.real_urandom(16).hex() if self._name in _SAVERS else ""
                 intent = _Intent(is_possible, is_into_folder, missing, is_empty, stem)
-            request.begin(intent)
+            was_begun |= request.begin(intent)
 
         def change() -> _Done:
             since_s = 0 if was_begun else time.time() - _SKEW_S

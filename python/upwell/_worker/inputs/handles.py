@@ -415,7 +415,8 @@ class Handle:
             else:
                 self._cuts_tried = process.cuts_tried  # A process that went on from one would look for no mark.
                 is_done = request.was_begun and self._was_appended(data, request.intent)
-                request.begin(fstat(self.descriptor).st_size)
+                if request.begin(fstat(self.descriptor).st_size):
+                    is_done = self._was_appended(data, request.intent)
                 count = request.carry_out(lambda: len(data) if is_done else self._write_now(data), self._written)
                 if is_line:
                     markers.note_line(self._name)

@@ -50,6 +50,8 @@ _taped: tuple[bytes | None, int] = None, 0
 """The latest step, and how much it has put on its tape."""
 _bytes_read = _saves = 0
 _is_unrecorded = False
+restores = 0
+"""How often this process has gone on from a cut."""
 
 
 class _Begun(NamedTuple):
@@ -136,7 +138,9 @@ class Request:
             raise self._outcome.error
         return self._outcome
 
-    def begin(self, intent: Any = None) -> None:
+    def begin(self, intent: Any = None) -> bool:
+        """Returns whether the process has gone on from a cut meanwhile. The change may then have been made."""
+        earlier = restores
         if not self.was_begun:
             self.was_begun, self.intent = True, intent
             for _ in range(2):  # The answer to a save may lie waiting while its machine is frozen.
@@ -145,6 +149,7 @@ class Request:
                 save(self._path, is_done=False)
                 if not may_have_frozen(began_at):
                     break
+        return restores != earlier
 
     def carry_out(self, act: Callable[[], Any], entry_of: Callable[[Any], Any] = lambda value: value) -> Any:
         """Logs what `act` raises, or `entry_of` what it returns, and saves that if a change was begun."""

@@ -16,6 +16,7 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import Performer, Recorder, SessionLost
+from upwell._process import process
 from upwell._worker.inputs import maps
 from upwell._worker.overlap import blocking
 from upwell._worker.overlap.activity import Activity
@@ -280,7 +281,7 @@ class Turns:
 
     def _monitor(self) -> None:
         """Watches for as long as any strand waits for a turn."""
-        seen, since, clock = None, 0.0, WakingClock()
+        seen, since, clock, stopped_s = None, 0.0, WakingClock(), 0.0
         with contextlib.suppress(SessionLost):
             while True:
                 if not self._queue and not self.script.turns:
@@ -290,6 +291,7 @@ class Turns:
                     if seen != (seen := (self._taken, holder and holder.point)):
                         is_new_turn = holder and holder.point == self._taken_point
                         since = clock.reading_at(self._taken_at) if is_new_turn else awake
+                    since = min(since - stopped_s + (stopped_s := process.stopped_s), awake)
                     if self.is_restoring or (self._is_frozen and not holder):
                         since = awake
                     elif self.script.turns or (holder and (holder.part.turns or holder.is_finished)):

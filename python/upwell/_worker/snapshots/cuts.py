@@ -1,8 +1,8 @@
 """Sends a *cut* of the whole process with each batch of its outputs, so that nothing which was shown is run again.
 
 A cut finds the other threads wherever they are. The first is an image, and the later ones are deltas. The job's history
-is logged as ever, and is what recovers it whenever there can be no cut: while it replays, in the middle of a logged
-change to the outside, or with something open that no cut holds.
+is logged as ever. A replay of that does better than a cut by a connection, or by a change to the outside that is under
+way. So such a cut is kept *in reserve*, for the case that the replay differs.
 """
 
 from __future__ import annotations
@@ -25,6 +25,7 @@ from upwell import _native, _recording
 from upwell._native import Cutter, Gate, Noise, Performer, Resumed, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
+from upwell._worker import items, noise
 from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, outside
@@ -41,8 +42,8 @@ THREAD_NAME = "upwell-cuts"
 
 _REST_RATIO, _MAX_RUN_S = 2, 0.25
 """Between two cuts, steps may run for so many times as long as one takes, within a limit."""
-_RETRIES = 8
-"""Outputs wait for so many, since most of what is in the way is gone in a moment."""
+_RETRIES, _PASSING_RETRIES = 8, 64
+"""Outputs wait for so many, since most of what is in the way is gone in a moment, and for more if it is sure to be."""
 _FAILING_SHARE = 0.05
 """Of the time, which may go on cuts that fail."""
 _LEAST_REST_S, _MAX_REST_S = 0.002, 10.0
@@ -57,6 +58,10 @@ _RUNNERS = "branches", "completions", "processes", "wakeups", "parallel", "pools
 
 class _LeftToHistory(Declined):
     """To try again at once would be in vain."""
+
+
+class _Replaying(_LeftToHistory):
+    """Its next output may be the first new one."""
 
 
 class Cuts:
@@ -84,7 +89,11 @@ class Cuts:
         """The last that was sent. A delta has one only if that has changed."""
         self._changes = 0
         """How many there had been when no thread was last found in the middle of one."""
-        self._is_needed = False
+        self._followed = 0
+        """How many there had been when a cut last found one there."""
+        self._is_needed = self._is_reserve = False
+        self.is_refused = False
+        """The last that was tried."""
         self._credit_bytes, self._credited_at = float(_CREDIT_BYTES), time.monotonic()
         self._alarm = _thread.allocate_lock()
         """Released to end a rest."""
@@ -92,9 +101,10 @@ class Cuts:
     def begin(self, *, is_needed: bool = False) -> None:
         """From now on the outputs of this process's job wait for cuts, if it may have any. Unless that `is_needed`,
         since a replay is known to differ, they are left out while they are large."""
-        if is_needed and not self._is_needed:
+        if is_needed:
             self._is_needed = True
             self._wake()
+            self._arm_again()
         if self._attachment is None and self._is_allowed() and not self._session.runs_ahead:
             self._attachment = attached()
             self._servers = self._servers or Servers(self._cover)
@@ -102,6 +112,9 @@ class Cuts:
             self._credit_bytes = _CREDIT_BYTES
             self._wake()
             self.gate.arm()
+
+    def cover_outputs(self) -> bool:
+        return self._attachment is not None and not self.is_refused
 
     def _wake(self) -> None:
         with contextlib.suppress(RuntimeError):
@@ -117,7 +130,6 @@ class Cuts:
             return False
         if process.actor:
             return process.actor.may_have_cuts()
-        # What a task has read under `unrecorded` must not reach the disks.
         return self.task is not None and not self.task.deterministic and _recording.step_with_secrets != self.task.id
 
     def end_task(self) -> None:
@@ -169,9 +181,11 @@ class Cuts:
                 with self._lock:
                     self._pause_s, began_s = 0.0, time.thread_time()
                     refusal = self._try_cut(has_chain)
-                failures = failures + 1 if refusal else 0
-                if refusal and failures <= _RETRIES and not isinstance(refusal, _LeftToHistory):
+                self.is_refused, failures = refusal is not None, failures + 1 if refusal else 0
+                if refusal and failures <= _retries_after(refusal):
                     time.sleep(_LEAST_REST_S * failures)
+                elif isinstance(refusal, _Replaying):
+                    self._leave_to_history(0)
                 elif refusal:
                     cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
                     self._leave_to_history(min(cost_s / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
@@ -198,6 +212,7 @@ class Cuts:
             raise
         except Exception as reason:
             self.gate.give_up()
+            noise.trace(f"No cut: {reason}")
             return reason.with_traceback(None)
         finally:
             thread.attachment = thread.run = None
@@ -209,15 +224,12 @@ class Cuts:
 
     def _cut(self, has_chain: bool) -> None:
         changes = self.gate.changes
-        process.cuts_tried += 1
         self._check_leave()
-        if not self.gate.may_cut():
-            raise _LeftToHistory("it is being replayed")
-        if changes != self._changes and _is_any_thread_in_change():
-            raise _LeftToHistory("it is in the middle of a change to the outside")
+        if not self.gate.may_cut() or items.are_any_behind():
+            raise _Replaying("it is being replayed")
         if "numexpr" in sys.modules:
             raise _LeftToHistory("numexpr would take a restored process for a fork")
-        self._changes = changes
+        self._is_reserve = self._prefers_replay(changes)
         subject = (
             f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"
         )
@@ -227,6 +239,21 @@ class Cuts:
             self._send_delta(header, changes)
         else:
             self._send_base(header, changes)
+        if changes not in (self._changes, self._followed):
+            self._followed = changes
+            self.gate.wish_for_cut()
+
+    def _prefers_replay(self, changes: int) -> bool:
+        if self.task and _recording.step_with_unrecorded == self.task.id and not self._is_needed:
+            self._followed = changes
+            return True  # It has been promised that its next attempt reads afresh.
+        if changes != self._changes and _is_any_thread_in_change():
+            return True
+        process.cuts_tried += 1  # From here on no run of appends goes on unannounced, but one may just have.
+        if changes != self._changes and _is_any_thread_in_change():
+            return True
+        self._changes = changes
+        return False
 
     def _send_delta(self, header: Header, changes: int) -> None:
         delta = self._stop_and(self._cutter.cut, (), changes)
@@ -277,7 +304,7 @@ class Cuts:
         )
         link: Any = CHAIN_TAG, [pickle.dumps(header) if is_base or header != self._header else b""], state, refs
         self._header = header
-        if not self.gate.send(link, is_base=is_base):
+        if not self.gate.send(link, is_base=is_base, is_reserve=self._is_reserve):
             raise _LeftToHistory("its node has not kept the last one")
 
     def _stop_and(self, capture: Callable[..., Any], args: tuple[Any, ...], changes: int) -> Any:
@@ -286,11 +313,19 @@ class Cuts:
         before = os.getpid(), time.process_time_ns(), time.thread_time_ns(), signals.save_timers()
         options = headers.exclusions([descriptor for hook in hooks for descriptor in hook.before_snapshot()])
         options["carried_sockets"] = self._servers.inodes() if self._servers else []
-        outcome = None
+        outcome, began_s = None, time.monotonic()
         try:
-            outcome = capture(*args, gated=(self.gate, changes), **options)
+            try:
+                outcome = capture(*args, gated=(self.gate, changes), **options)
+            except _native.SnapshotDeclined as refusal:
+                if not getattr(refusal, "is_for_socket", False):
+                    raise
+                self.gate.give_up()
+                self._is_reserve = True
+                outcome = capture(*args, gated=(self.gate, changes), carries_sockets=True, **options)
         finally:
             if not isinstance(outcome, Resumed):
+                process.stopped_s += time.monotonic() - began_s
                 for hook in hooks:
                     hook.after_snapshot(is_restored=False)
         return self._come_back(outcome, hooks, *before) if isinstance(outcome, Resumed) else outcome
@@ -308,6 +343,8 @@ class Cuts:
         try:
             if process.actor:
                 process.actor.recovered = True
+            process.cuts_tried += 1
+            outside.restores += 1
             locations.note_former_pid(pid)
             Noise.note_former_pid(pid)
             _native.continue_cpu_clocks(process_ns, thread_ns)
@@ -321,6 +358,12 @@ class Cuts:
 
 
 _FAULTS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.SIGABRT, signal.SIGTRAP, signal.SIGSYS}
+
+
+def _retries_after(refusal: Exception) -> int:
+    if isinstance(refusal, _LeftToHistory):
+        return 0
+    return _PASSING_RETRIES if getattr(refusal, "is_passing", False) else _RETRIES
 
 
 def _name_thread() -> None:

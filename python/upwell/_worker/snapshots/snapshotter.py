@@ -267,8 +267,10 @@ class Snapshotter:
 
     def _take_for_noise(self) -> None:
         """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""
-        run, actor = thread.run, process.actor
-        if threading.get_ident() != threading.main_thread().ident:
+        run, actor, task = thread.run, process.actor, self.cuts.task
+        if task and _recording.step_with_unrecorded == task.id:
+            return None if self._is_capturing else self.cuts.begin()
+        if threading.get_ident() != threading.main_thread().ident or (actor and actor.background):
             return None if self._is_capturing or self.capturer.is_under_way() else self.cuts.begin(is_needed=True)
         if run is None or run.deterministic or run.finished or self._is_capturing:
             return
@@ -278,7 +280,7 @@ class Snapshotter:
             return
         if self.obstacle() or Recorder.is_replaying():
             return
-        if is_task_or_script() and _recording.step_with_secrets == run.id:  # They would reach the disks with it.
+        if is_task_or_script() and run.id in (_recording.step_with_secrets, _recording.step_with_unrecorded):
             return
         self._is_for_noise, began_s = True, time.monotonic()
         try:
@@ -287,6 +289,8 @@ class Snapshotter:
                 self._noise_waits_until_s = began_s + (time.monotonic() - began_s) / _FAILING_SHARE
         finally:
             self._is_for_noise = False
+            if _recording.pause.hides_noise:
+                Noise.note()
 
     def _take_clear_of_noise(self, run: Run) -> bool:
         Noise.take()

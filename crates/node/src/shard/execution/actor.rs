@@ -79,6 +79,8 @@ pub(crate) struct Host {
     pub warned: bool,
     /// The worker has said that its replay may not take effect in the first run's order.
     pub is_unsure: bool,
+    /// Its replay has differed, and the actor is to go on from its last cut.
+    pub must_end: bool,
     /// It is cut by each slow step, and grows by one with each quick one. `None` if calls may overlap.
     max_in_flight: Option<usize>,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
@@ -152,6 +154,7 @@ impl Host {
             is_known_to_lag: false,
             warned: false,
             is_unsure: false,
+            must_end: false,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
             is_leaving: false,
             must_ask_again: false,

@@ -73,7 +73,7 @@ pub(crate) fn advance(
 /// Gives a task's savepoint to a worker. Returns false if the task must go on waiting for one.
 pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) -> bool {
     let job = ledger.tables().job(id).expect("it is being staffed");
-    if job.has_chain() {
+    if job.current_chain().is_some() {
         return restore_task_from_chain(cx, ledger, executor, id);
     }
     let (spec, state) = (job.spec().without_arguments(), job.savepoint().expect("it has one").1.state.clone());

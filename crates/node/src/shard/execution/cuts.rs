@@ -42,7 +42,7 @@ pub(crate) fn record(
     ledger: &mut Ledger,
     executor: &Executor,
     worker: SessionId,
-    Cut { state, is_base, holds, has_all_holds, begun, .. }: Cut,
+    Cut { state, is_base, holds, has_all_holds, begun, is_reserve, .. }: Cut,
     may_keep: bool,
 ) {
     let job = job_on(executor, worker).and_then(|id| ledger.tables().job(id)).filter(|job| !job.is_dead());
@@ -53,13 +53,16 @@ pub(crate) fn record(
         |it: &Attempt| job.is_open(it.step.index).then_some(Begun { index: it.step.index, outputs: it.outputs });
     let begun: Option<Vec<_>> = attempts.map(place).collect();
     let fits = |begun: &Vec<_>| may_keep && (is_base || job.has_chain()) && (job.actor.is_some() || !begun.is_empty());
-    let (id, has_chain, begun) = (job.spec().id, job.has_chain(), begun.filter(fits));
+    // A replay may offer a base too soon, and may yet need the reserve.
+    let is_broken = job.has_chain() && !(is_base && job.has_reserve());
+    let (id, begun) = (job.spec().id, begun.filter(fits));
     cx.reply(worker, Reply::Cut { is_kept: begun.is_some() });
     if let Some(mut begun) = begun {
         begun.sort_unstable_by_key(|it| it.index);
         begun.dedup_by_key(|it| it.index);
-        ledger.commit(cx, Record::Cut { job: id, link: Link { state, is_base, holds, has_all_holds, begun }.into() });
-    } else if has_chain {
+        let link = Link { state, is_base, holds, has_all_holds, begun, is_reserve };
+        ledger.commit(cx, Record::Cut { job: id, link: link.into() });
+    } else if is_broken {
         ledger.commit(cx, Record::DropChain(id));
     }
 }
@@ -70,9 +73,24 @@ pub(crate) fn uncover(cx: &mut Context, ledger: &mut Ledger, executor: &Executor
     }
 }
 
+/// For a replay that has differed. If this returns true, its worker must be heard no more.
+pub(crate) fn turn_to_reserve(cx: &mut Context, ledger: &mut Ledger, id: TaskId) -> bool {
+    // A step that kept crashing has been made to differ.
+    let is_meant = |job: &Job, index| {
+        job.is_open(index) && job.step(index).is_some_and(|step| step.has_redrawn() || step.has_seen_marker())
+    };
+    let job = ledger.tables().job(id).filter(|job| job.has_reserve() && !job.is_dead());
+    let turns = job.is_some_and(|job| !job.indices().any(|index| is_meant(job, index)));
+    if turns {
+        ledger.commit(cx, Record::TurnToReserve(id));
+    }
+    turns
+}
+
 /// For a job that is about to be given a worker, which could not add to a chain that it was not restored from.
 pub(super) fn drop_if_behind(cx: &mut Context, ledger: &mut Ledger, id: TaskId) {
-    if ledger.tables().job(id).is_some_and(|job| job.has_chain() && job.current_chain().is_none()) {
+    if ledger.tables().job(id).is_some_and(|job| job.has_chain() && job.current_chain().is_none() && !job.has_reserve())
+    {
         ledger.commit(cx, Record::DropChain(id));
     }
 }

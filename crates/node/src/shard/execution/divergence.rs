@@ -7,10 +7,11 @@ use std::fmt;
 
 use upwell_protocol::session::{Branch, CallSite, Reply, Warning};
 use upwell_protocol::{Digest, Failure, Kind, OnDivergence, Spec};
-use upwell_store::tables::{Job, Progress, Record, Step, StepId};
+use upwell_store::tables::{Answer, Job, Progress, Record, Step, StepId};
 
 use super::actor::Host;
 use super::attempt::{Attempt, Verdict};
+use super::cuts;
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
@@ -89,6 +90,14 @@ impl Replay<'_> {
         if step.spec.deterministic {
             return Some(self.attempt.admit(step, question));
         }
+        if job.has_reserve()
+            && !matches!(question.asks, Asks::Wait)
+            && self.attempt.has_more_to_replay(step)
+            && self.turns_to_reserve(cx, ledger)
+        {
+            return None;
+        }
+        let (job, step) = ledger.tables().job(id.job).zip(ledger.tables().step(id))?;
         if step.progress != Progress::Open {
             return self.consult_finished(cx, ledger, question);
         }
@@ -133,7 +142,7 @@ impl Replay<'_> {
         if !self.has_warned(step) {
             self.judge(cx, ledger, &self.difference_at(step, question));
         }
-        let step = ledger.tables().step(self.attempt.step)?;
+        let step = ledger.tables().step(self.attempt.step).filter(|_| !self.attempt.must_end)?;
         let answer = self.attempt.stand_in(step, question);
         Some(answer.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
     }
@@ -173,6 +182,23 @@ impl Replay<'_> {
             self.judge(cx, ledger, &Difference::Items);
         }
         goes_on
+    }
+
+    /// The replay has differed. Returns whether it ends here, and the job goes on from its last cut.
+    pub fn turns_to_reserve(&mut self, cx: &mut Context, ledger: &mut Ledger) -> bool {
+        let turns = cuts::turn_to_reserve(cx, ledger, self.attempt.step.job);
+        self.attempt.must_end |= turns;
+        turns
+    }
+
+    /// Whether the attempt, whose results have this digest, has left anything out or changed its reply.
+    pub fn ends_otherwise(&self, ledger: &Ledger, digest: Digest) -> bool {
+        let (id, tables) = (self.attempt.step, ledger.tables());
+        let differs = |step: &Step| match step.progress {
+            Progress::Finished(sealed) => sealed != digest || self.attempt.owes_calls(step),
+            _ => self.attempt.unrepeated(step).any(|event| matches!(event.answer, Answer::Made(_))),
+        };
+        self.attempt.replaying && tables.cancellation(id).is_none() && tables.step(id).is_some_and(differs)
     }
 
     fn has_warned(&self, step: &Step) -> bool {
@@ -220,6 +246,9 @@ impl Replay<'_> {
     }
 
     fn judge(&mut self, cx: &mut Context, ledger: &mut Ledger, difference: &Difference) {
+        if self.turns_to_reserve(cx, ledger) {
+            return;
+        }
         let id = self.attempt.step;
         let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
         let is_unsure = self.host.as_ref().is_some_and(|host| host.is_unsure);
@@ -268,7 +297,11 @@ fn can_begin_again(job: &Job, step: &Step) -> bool {
 }
 
 /// The difference is in what an actor does outside its steps. Returns whether it goes on.
-pub(crate) fn judge_background(cx: &mut Context, ledger: &mut Ledger, host: &Host, difference: &str) -> bool {
+pub(crate) fn judge_background(cx: &mut Context, ledger: &mut Ledger, host: &mut Host, difference: &str) -> bool {
+    if cuts::turn_to_reserve(cx, ledger, host.job) {
+        host.must_end = true;
+        return false;
+    }
     let Some((job, actor)) = ledger.tables().job(host.job).and_then(|job| Some((job, job.actor.as_ref()?))) else {
         return false;
     };

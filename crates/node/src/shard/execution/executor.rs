@@ -274,7 +274,7 @@ impl Executor {
         if job.crashes() > 0 {
             self.staffing.require_new_worker(cx.now, id);
         }
-        if job.is_captured() || job.has_chain() {
+        if job.is_captured() || job.current_chain().is_some() {
             return captures::restore_task(cx, ledger, self, id);
         }
         let (needs, sight) = (job.spec().needs.clone(), Sight::of_arguments(job.spec(), job.spec()));

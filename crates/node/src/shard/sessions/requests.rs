@@ -125,6 +125,9 @@ impl Desk<'_> {
                 }
                 (op, _) => self.carry_out(cx, asker, lease, op),
             }
+            if self.executor.host_on(session).is_some_and(|host| host.must_end) {
+                self.interruptions.silence(session);
+            }
         }
         if confirm && !self.interruptions.is_silenced(session) {
             self.ledger.flush_by(Mark::Mirrored, self.ledger.appended(), deadline);
@@ -238,8 +241,11 @@ impl Desk<'_> {
             }
             Op::Finish(finish) => {
                 let has_failed = finish.results.iter().any(|result| result.is_error);
-                let replay = self.executor.replay(id.session, reader.task).filter(|_| has_failed);
-                if replay.is_some_and(|mut replay| replay.doubts_error(self.ledger)) {
+                let must_end = self.executor.replay(id.session, reader.task).is_some_and(|mut replay| {
+                    (replay.ends_otherwise(self.ledger, finish.digest) && replay.turns_to_reserve(cx, self.ledger))
+                        || (has_failed && replay.doubts_error(self.ledger))
+                });
+                if must_end {
                     self.end_process(asker);
                 } else if let Some(task) = reader.task {
                     self.executor.finish(cx, self.ledger, self.keeper, task, finish);
@@ -254,6 +260,9 @@ impl Desk<'_> {
                         self.ledger.tables().job(step.job).filter(|job| is_news(job, step.index, &yielded))
                 {
                     let differs = yielded.index < job.yielded(step.index);
+                    if differs && cuts::turn_to_reserve(cx, self.ledger, step.job) {
+                        return self.end_process(asker);
+                    }
                     let replay = self.executor.replay(id.session, reader.task).filter(|_| differs);
                     if !replay.is_some_and(|mut replay| replay.pass_over_items(cx, self.ledger)) {
                         self.ledger.commit(cx, Record::Yield { step, yielded });
@@ -350,6 +359,9 @@ impl Desk<'_> {
             Op::Diverge { reason } => {
                 if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
                     replay.report(cx, self.ledger, reason);
+                    if replay.attempt.must_end {
+                        self.end_process(asker);
+                    }
                 } else if let Some(host) = self.executor.host_on(id.session) {
                     judge_background(cx, self.ledger, host, &reason);
                 }
