@@ -8,7 +8,9 @@ use upwell_protocol::Time;
 use upwell_session::Work;
 
 const LONG_STEP: Duration = Duration::from_secs(1);
-const REMINDER_GAP: Duration = Duration::from_millis(250);
+const LEAST_GAP: Duration = Duration::from_millis(250);
+/// A reminder starts a thread and takes the interpreter's lock, so the gaps grow to one part in this many of a step's age.
+const GAP_SHARE: u32 = 8;
 
 #[derive(Default)]
 pub struct LongSteps {
@@ -27,10 +29,11 @@ impl LongSteps {
     /// Returns how soon to call again.
     pub fn poll(&mut self, now: Time, work: &Work) -> Option<Duration> {
         if self.look_at? <= now {
-            self.look_at = work.oldest_undeclared().map(|began| began + LONG_STEP);
+            let began = work.oldest_undeclared();
+            self.look_at = began.map(|began| began + LONG_STEP);
             if self.look_at? <= now {
                 self.listener.iter().for_each(|listener| listener());
-                self.look_at = Some(now + REMINDER_GAP);
+                self.look_at = Some(now + ((now - began?) / GAP_SHARE).clamp(LEAST_GAP, LONG_STEP));
             }
         }
         self.look_at.map(|at| at - now)

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 from upwell import _errors, _native
+from upwell._process import process
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.snapshots.pace import sleep_while
@@ -36,7 +37,8 @@ class Stored(NamedTuple):
 def find(session: Session, job: str, subject: str, own: ObjectRef[Any], patience_s: float) -> ObjectRef[Any] | None:
     """If there is none, later siblings are given `own`. It waits for one that a sibling is making."""
     # Only forks of one template have their objects at the same addresses. No program is given another's memory.
-    kind = hashlib.blake2b(repr((id(sys.modules), job, subject)).encode(), digest_size=16).digest()
+    code = process.actor.cls.__name__ if process.actor else subject
+    kind = hashlib.blake2b(repr((id(sys.modules), job, code)).encode(), digest_size=16).digest()
     capturer, found = _native.Capturer(session), None
 
     def is_being_made() -> bool:

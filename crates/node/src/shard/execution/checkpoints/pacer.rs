@@ -14,8 +14,8 @@ const LINK_SHARE: u32 = 5;
 /// A copy that was held up by a failure says little about the next.
 const LONGEST_REST: Duration = Duration::from_secs(10);
 /// On a crowded machine copies are slow for want of cores, and rests would leave most actors without a checkpoint. So one
-/// that has waited this long for its turn takes no rest, and may go beside another.
-const TURN_PATIENCE: Duration = Duration::from_secs(10);
+/// that has waited this long for its turn is treated as overdue.
+const TURN_PATIENCE: Duration = Duration::from_secs(6);
 /// Overdue checkpoints take no rest, and this many may be under way at once.
 const MAX_UNDER_WAY: usize = 4;
 /// A checkpoint waits behind its actor's calls, which may never end. After this long it holds up no other.
@@ -98,7 +98,7 @@ impl Pacer {
         match *self.queue.first()? {
             (Urgency::Overdue, ..) => self.turn_at(MAX_UNDER_WAY, Time(0)),
             (Urgency::Wanted, since, _) => {
-                earliest([self.turn_at(1, self.rests_until), self.turn_at(2, since + TURN_PATIENCE)])
+                earliest([self.turn_at(1, self.rests_until), self.turn_at(MAX_UNDER_WAY, since + TURN_PATIENCE)])
             }
         }
     }
@@ -154,7 +154,7 @@ mod tests {
         let (mut pacer, took) = (queue_of(3, Urgency::Wanted), Duration::from_secs(1));
         assert_eq!([pacer.poll(Time(0)), pacer.poll(Time(0))], [Some(actor(0)), None]);
         pacer.handle_copying(Time(0), actor(0));
-        assert_eq!(pacer.deadline(), None);
+        assert_eq!(pacer.deadline(), Some(Time(0) + TURN_PATIENCE));
         pacer.handle_copied(Time(0) + took, actor(0));
         assert_eq!(pacer.deadline(), Some(Time(0) + took * LINK_SHARE));
         pacer.request(Time(0) + took, actor(2), Urgency::Overdue);
