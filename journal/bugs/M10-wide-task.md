@@ -6,4 +6,6 @@
 
 **Cause.** The local scheduler looks for starved jobs only among those that fit now, so cores are never saved up.
 
-**Still open.** `tests/bugs/limits/wide_task_starves_beside_rollouts.py` shows it. No fix has been tried.
+**Fix.** A node saves up for a task, an actor or a group that has been overtaken: see [who runs next](../who-runs-next.md).
+
+**Tests.** `tests/bugs/limits/wide_task_starves_beside_rollouts.py`, and `crates/scheduler/src/local/tests/turns.rs`.

@@ -6,4 +6,6 @@
 
 **Cause.** Jobs of one shape and depth share one queue, in order of readiness.
 
-**Still open.** `tests/bugs/limits/producers_fill_the_disk_first.py` shows it. No fix has been tried.
+**Fix.** Under a backlog, functions that take refs go first, and the others take turns: see [who runs next](../who-runs-next.md).
+
+**Tests.** `tests/bugs/limits/producers_fill_the_disk_first.py`, and `crates/scheduler/src/local/tests/turns.rs`.

@@ -326,6 +326,12 @@ impl Node {
             PlacementMessage::Gauged { shard, free_percent } => {
                 self.with_shard(now, shard, |shard, cx| shard.handle_gauge(cx, free_percent));
             }
+            PlacementMessage::Prospects { shard, prospects } => {
+                self.with_shard(now, shard, |shard, _| shard.handle_prospects(prospects));
+            }
+            PlacementMessage::SaveUp { group, patience } => {
+                self.with_shard(now, self.id().shard(), |shard, _| shard.expect_group(now, group, patience));
+            }
             PlacementMessage::Credit { ticket, grants } => {
                 let Ticket { shard, number } = ticket.into();
                 self.with_shard(now, shard, |shard, cx| shard.handle_credit(cx, number, grants));

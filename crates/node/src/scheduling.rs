@@ -1,6 +1,6 @@
 //! The node as one of the pool of global schedulers.
 
-use upwell_protocol::{NodeId, PlacementMessage, Time, View, Want};
+use upwell_protocol::{NodeId, Outlook, Overdue, PlacementMessage, Time, View, Want};
 use upwell_scheduler::Global;
 
 use crate::shard::Ticket;
@@ -13,21 +13,32 @@ pub(crate) fn answer(
     message: PlacementMessage,
 ) -> Option<PlacementMessage> {
     let total = |node| view.working(node).filter(|info| info.takes_work()).map(|info| &info.resources);
+    let mut grant = |ticket: u64, want: &Want, overdue: Option<Overdue>| {
+        // A shard that is away from home may well need the node that is asking on its behalf.
+        let asker = Ticket::from(ticket).shard.home();
+        let filter = want.shape.terms.filter(view, &want.shape.resources);
+        let suits = |node| !want.shape.terms.are_selective() || view.living(node).is_some_and(&filter);
+        global.grant(now, asker, (want, overdue), total, suits)
+    };
     match message {
         PlacementMessage::Report(load) => {
-            global.handle_report(now, from, load);
+            global.handle_report(now, from, load, Outlook::default());
+            None
+        }
+        PlacementMessage::BusyReport(load, outlook) => {
+            global.handle_report(now, from, load, outlook);
             None
         }
         PlacementMessage::Overflow { ticket, wants } => {
-            // A shard that is away from home may well need the node that is asking on its behalf.
-            let asker = Ticket::from(ticket).shard.home();
-            let grant = |want: &Want| {
-                let filter = want.shape.terms.filter(view, &want.shape.resources);
-                let suits = |node| !want.shape.terms.are_selective() || view.living(node).is_some_and(&filter);
-                global.grant(now, asker, want, total, suits)
-            };
-            let grants = wants.iter().map(grant).collect();
+            let grants = wants.iter().map(|want| grant(ticket, want, None)).collect();
             Some(PlacementMessage::Credit { ticket, grants })
+        }
+        PlacementMessage::Overdue { ticket, wants } => {
+            let grants = wants.iter().map(|(want, line)| grant(ticket, want, *line)).collect();
+            Some(PlacementMessage::Credit { ticket, grants })
+        }
+        PlacementMessage::Prospect(shard) => {
+            Some(PlacementMessage::Prospects { shard, prospects: global.prospects(now) })
         }
         PlacementMessage::Survey { ticket, stuck, displaced } => {
             let stuck = global.first_stuck(now, stuck);
@@ -44,6 +55,8 @@ pub(crate) fn answer(
         // These are for shards.
         PlacementMessage::Late { .. }
         | PlacementMessage::Gauged { .. }
+        | PlacementMessage::Prospects { .. }
+        | PlacementMessage::SaveUp { .. }
         | PlacementMessage::Credit { .. }
         | PlacementMessage::Surveyed { .. } => None,
     }

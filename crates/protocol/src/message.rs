@@ -144,6 +144,25 @@ pub enum PlacementMessage {
         shard: ShardId,
         free_percent: u8,
     },
+    /// In place of a [`PlacementMessage::Report`], from a node that has a queue or long tasks.
+    BusyReport(Load, Outlook),
+    /// In place of an [`PlacementMessage::Overflow`]. Each want that is overdue is granted a share of
+    /// other nodes whatever other lines have queued there.
+    Overdue {
+        ticket: u64,
+        wants: Vec<(Want, Option<Overdue>)>,
+    },
+    /// From a shard whose placement groups find no free room.
+    Prospect(ShardId),
+    Prospects {
+        shard: ShardId,
+        prospects: Vec<Prospect>,
+    },
+    /// To a node that is about to be asked for bundles of this group: save up for them, for at most so long.
+    SaveUp {
+        group: GroupId,
+        patience: Duration,
+    },
 }
 
 /// All that a global scheduler knows about a node.
@@ -183,16 +202,46 @@ impl Load {
         self.note_change(less);
     }
 
-    /// The names of a placement group's resources are not worth keeping once it has gone.
     pub fn drop_zeros(&mut self, among: &Resources) {
-        for name in among.other.keys() {
-            for amounts in [&mut self.free.other, &mut self.capacity.other] {
-                if amounts.get(name) == Some(&0) {
-                    amounts.remove(name);
-                }
-            }
-        }
+        self.free.drop_zeros(among);
+        self.capacity.drop_zeros(among);
     }
+}
+
+/// What tells whether work that finds no free room on a node would get its turn there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outlook {
+    pub queued: Vec<(Line, u32)>,
+    /// What the tasks hold that have been running for a while, and for how long.
+    pub lasting: Vec<(Duration, Resources)>,
+}
+
+/// A hash that stands for one program's jobs of one shape. On a node, lines take turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Line(pub u64);
+
+impl Line {
+    pub fn of(program: CallerId, shape: &Shape) -> Self {
+        Line(xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(&(program, shape))))
+    }
+}
+
+/// Jobs that have been waiting for a while.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Overdue {
+    pub line: Line,
+    /// They would not fit where they are even if every task there ended.
+    pub must_leave: bool,
+}
+
+/// What a node could save up for a placement group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prospect {
+    pub node: NodeId,
+    /// See [`Load::capacity`].
+    pub capacity: Resources,
+    /// See [`Outlook::lasting`].
+    pub lasting: Vec<(Duration, Resources)>,
 }
 
 /// Jobs of one shape that a node would like to pass on.

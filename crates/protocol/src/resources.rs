@@ -40,6 +40,15 @@ impl Resources {
         self.add_times(less, -1);
     }
 
+    /// The names of a placement group's resources are not worth keeping once it has gone.
+    pub fn drop_zeros(&mut self, among: &Resources) {
+        for name in among.other.keys() {
+            if self.other.get(name) == Some(&0) {
+                self.other.remove(name);
+            }
+        }
+    }
+
     fn add_times(&mut self, change: &Resources, times: i64) {
         // A group may ask for any amount, many times over.
         self.cpu = self.cpu.saturating_add(change.cpu * times);

@@ -3,8 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Class, Displaced, Duration, GroupId, Load, NodeId, Resources, Time, UNIT, View, Want};
+use upwell_protocol::{
+    Class, Displaced, Duration, GroupId, Load, NodeId, Outlook, Overdue, Prospect, Resources, Time, UNIT, View, Want,
+};
 
+use crate::local::LASTING;
 use crate::uplink::{Schedulers, districts};
 
 /// Credit is bound late and may go unused, so it is counted against a node only until it would show in a report...
@@ -36,6 +39,8 @@ pub struct Global {
 struct Account {
     reported: Load,
     reported_at: Time,
+    /// With the credit that overdue lines have been given since.
+    outlook: Outlook,
     /// The report, plus the credit given since.
     expected: Load,
     credit_ends_at: Option<Time>,
@@ -49,6 +54,12 @@ impl Account {
     fn backlog(&self) -> u32 {
         self.expected.queued.max(self.reported.queued + self.coming.0)
     }
+
+    /// What such jobs would wait behind. Those that are overdue count only their own line, which takes turns with the rest.
+    fn backlog_for(&self, overdue: Option<Overdue>) -> u32 {
+        let Some(Overdue { line, .. }) = overdue else { return self.backlog() };
+        self.outlook.queued.iter().filter(|(queued, _)| *queued == line).map(|(_, count)| count).sum()
+    }
 }
 
 impl Global {
@@ -59,10 +70,11 @@ impl Global {
         }
     }
 
-    pub fn handle_report(&mut self, now: Time, node: NodeId, load: Load) {
+    pub fn handle_report(&mut self, now: Time, node: NodeId, load: Load, outlook: Outlook) {
         let (granted_at, coming) = self.nodes.get(&node).map(|old| (old.granted_at, old.coming)).unwrap_or_default();
         let (expected, reported) = (load.clone(), load);
-        let account = Account { expected, reported, reported_at: now, credit_ends_at: None, granted_at, coming };
+        let account =
+            Account { expected, reported, reported_at: now, outlook, credit_ends_at: None, granted_at, coming };
         self.nodes.insert(node, account);
     }
 
@@ -89,6 +101,20 @@ impl Global {
         self.nodes.iter().map(|(node, account)| (*node, account.reported.free.unreserved())).collect()
     }
 
+    pub fn prospects(&self, now: Time) -> Vec<Prospect> {
+        let prospect = |(node, Account { reported, reported_at, outlook, .. }): (&NodeId, &Account)| {
+            let capacity = reported.capacity.unreserved();
+            // The tasks that were too young to be listed may have gone on too.
+            let mut unlisted = capacity.clone();
+            unlisted.subtract(&reported.free.unreserved());
+            outlook.lasting.iter().for_each(|(_, held)| unlisted.subtract(held));
+            let all = outlook.lasting.iter().cloned().chain([(LASTING, unlisted)]);
+            let lasting = all.map(|(age, held)| (age + (now - *reported_at), held)).collect();
+            Prospect { node: *node, capacity, lasting }
+        };
+        self.nodes.iter().map(prospect).collect()
+    }
+
     /// How much of the CPU of the nodes that report here is free, less what their queues are about to take.
     pub fn free_percent<'a>(&self, total: impl Fn(NodeId) -> Option<&'a Resources>) -> u8 {
         let working = self.nodes.iter().filter_map(|(node, account)| Some((&account.reported, total(*node)?.cpu)));
@@ -98,12 +124,12 @@ impl Global {
     }
 
     /// Says where `asker` may send the jobs that it wants to be rid of. `total` is `None` for a node that is not
-    /// working, and `suits` says whether one has the right labels.
+    /// working, and `suits` says whether one has the right labels. Jobs that are `overdue` come with their line.
     pub fn grant<'a>(
         &mut self,
         now: Time,
         asker: NodeId,
-        want: &Want,
+        (want, overdue): (&Want, Option<Overdue>),
         total: impl Fn(NodeId) -> Option<&'a Resources>,
         suits: impl Fn(NodeId) -> bool,
     ) -> Vec<(NodeId, u32)> {
@@ -114,7 +140,8 @@ impl Global {
         // Only a node's reports tell which bundles it has.
         let is_seated = want.shape.terms.seat.is_some();
         let asker_has = if is_seated { self.nodes.get(&asker).map(|it| &it.reported.capacity) } else { total(asker) };
-        let asker_slots = asker_has.filter(|_| suits(asker)).map_or(0, |has| slots(has, needs));
+        let may_stay = suits(asker) && !overdue.is_some_and(|it| it.must_leave);
+        let asker_slots = asker_has.filter(|_| may_stay).map_or(0, |has| slots(has, needs));
         let mut candidates = Vec::new();
         for (node, account) in &mut self.nodes {
             if account.credit_ends_at.take_if(|at| now >= *at).is_some() {
@@ -141,8 +168,12 @@ impl Global {
         let is_dealt = want.shape.class != Class::Task && districts > 1;
         let count = if is_dealt { want.count.min(district_size) } else { want.count };
         let left = fill(&mut candidates, want, count, is_dealt);
-        if want.shape.class == Class::Task && want.may_queue {
-            level(&mut candidates, want, left, districts, asker_slots);
+        match want.shape.class {
+            _ if !want.may_queue => {}
+            Class::Task => level(&mut candidates, (want, overdue), left, districts, asker_slots),
+            Class::Actor | Class::DisplacedActor => {
+                overdue.into_iter().for_each(|it| queue_behind_tasks(&mut candidates, want, it, left))
+            }
         }
         candidates.retain(|candidate| candidate.granted > 0);
         let life = match want.shape.class {
@@ -156,6 +187,7 @@ impl Global {
             }
             account.credit_ends_at = account.credit_ends_at.max(Some(now + life));
             account.granted_at = now;
+            account.outlook.queued.extend(overdue.map(|it| (it.line, *granted)));
         }
         candidates.iter().map(|candidate| (candidate.node, candidate.granted)).collect()
     }
@@ -213,24 +245,47 @@ fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool
     left
 }
 
+/// Grants actors room that only tasks are using, which may never be free for as long as it takes to report.
+fn queue_behind_tasks(candidates: &mut [Candidate], want: &Want, overdue: Overdue, left: u32) {
+    let cpu = if want.shape.class == Class::DisplacedActor { 0 } else { want.shape.resources.cpu };
+    let needs = Resources { cpu, other: want.shape.resources.other.clone() };
+    let waiting = |it: &Candidate| it.account.backlog_for(Some(overdue)) + it.granted;
+    for _ in 0..left {
+        let roomy =
+            candidates.iter_mut().filter(|it| u64::from(waiting(it)) < slots(&it.account.reported.capacity, &needs));
+        let crowding =
+            |it: &&mut Candidate| (it.account.reported.actors + waiting(it), Reverse(it.account.reported.capacity.cpu));
+        // Where tasks have lasted longest, they are least likely to end soon.
+        let longest_task = |it: &Candidate| it.account.outlook.lasting.last().map_or(0, |(age, _)| age.as_secs());
+        let Some(best) = roomy.min_by_key(|it| (longest_task(it).checked_ilog2(), crowding(it))) else { break };
+        best.granted += 1;
+    }
+}
+
 /// Evens out queues, so that a node with a long one need not wait for a report to pass on each short task.
-fn level(candidates: &mut [Candidate], want: &Want, mut left: u32, districts: u64, asker_slots: u64) {
+fn level(
+    candidates: &mut [Candidate],
+    (want, overdue): (&Want, Option<Overdue>),
+    mut left: u32,
+    districts: u64,
+    asker_slots: u64,
+) {
     let needs = &want.shape.resources;
     let loads = || candidates.iter().map(|candidate| &candidate.account.expected);
     let all_slots = asker_slots + loads().map(|load| slots(&load.capacity, needs)).sum::<u64>();
-    let queued = candidates.iter().map(|candidate| u64::from(candidate.account.backlog())).sum::<u64>();
+    let queued = candidates.iter().map(|candidate| u64::from(candidate.account.backlog_for(overdue))).sum::<u64>();
     // The other districts will be asked too. If this one took their shares, it would have to pass them on.
     let Some(even) = (u64::from(left) / districts + queued).checked_div(all_slots) else { return };
     let backlog = even.clamp(u64::from(asker_slots == 0), MAX_BACKLOG_PER_SLOT);
     // Nor may the asker end up with less than the others, or it would be the next to be topped up.
     left = left.saturating_sub((even * asker_slots).try_into().unwrap_or(u32::MAX));
     for Candidate { account, granted, .. } in candidates {
-        let queued = account.backlog();
+        let queued = account.backlog_for(overdue);
         let share = (backlog * slots(&account.expected.capacity, needs)) as u32;
         // Only a queue under half its share is topped up, or nodes would trade jobs back and forth.
         if 2 * queued < share && left.min(share - queued) >= least_grant(want) {
             let more = left.min(share - queued);
-            (*granted, account.expected.queued, left) = (*granted + more, queued + more, left - more);
+            (*granted, account.expected.queued, left) = (*granted + more, account.backlog() + more, left - more);
         }
     }
 }
@@ -264,7 +319,7 @@ mod tests {
             },
         );
         global
-            .grant(now, NodeId(1), &want, |_| Some(&total), |_| true)
+            .grant(now, NodeId(1), (&want, None), |_| Some(&total), |_| true)
             .into_iter()
             .map(|(node, n)| (node.0, n))
             .collect()
@@ -274,7 +329,7 @@ mod tests {
         let mut global = Global::default();
         for (node, free) in (1..).zip(free) {
             let load = Load { free: Resources::cpus(*free), capacity: Resources::cpus(4), ..Load::default() };
-            global.handle_report(Time(0), NodeId(node), load);
+            global.handle_report(Time(0), NodeId(node), load, Outlook::default());
         }
         global
     }
@@ -313,8 +368,8 @@ mod tests {
         let want = Want { shape, count: 10, may_queue: true, parcel: Some(Parcel { jobs: 8, takes }) };
         let mut ask = |now| {
             let load = Load { free: Resources::cpus(1), capacity: total.clone(), ..Load::default() };
-            global.handle_report(now, NodeId(2), load);
-            global.grant(now, NodeId(1), &want, |_| Some(&total), |_| true)
+            global.handle_report(now, NodeId(2), load, Outlook::default());
+            global.grant(now, NodeId(1), (&want, None), |_| Some(&total), |_| true)
         };
         assert_eq!(ask(Time(0)), [(NodeId(2), 8)]);
         assert_eq!(ask(Time(0) + takes / 2), []);
@@ -325,7 +380,12 @@ mod tests {
     fn a_node_that_is_passing_its_own_tasks_on_is_granted_to_nobody() {
         let mut global = cluster(&[0, 0, 0]);
         let (free, capacity) = (Resources::cpus(4), Resources::cpus(4));
-        global.handle_report(Time(0), NodeId(2), Load { free, capacity, is_overflowing: true, ..Load::default() });
+        global.handle_report(
+            Time(0),
+            NodeId(2),
+            Load { free, capacity, is_overflowing: true, ..Load::default() },
+            Outlook::default(),
+        );
         assert_eq!(grant(&mut global, Time(0), Class::Task, 40), [(3, 20)]);
     }
 

@@ -17,8 +17,11 @@ mod uplink;
 pub use bundles::{RunTime, RunTimes};
 pub use gang::{Room, arrange};
 pub use global::{Global, MAX_DISPLACED};
-pub use local::{Local, Mobility, Spell};
+pub use local::{Arrival, Function, Local, Mobility, Spell, Surplus, patience_after};
 pub use pool::Pool;
 pub use recovery::{LaneLimits, RecoveryLane};
 pub use silence::SilenceDetector;
 pub use uplink::{Asker, Reach, Reporter, Schedulers};
+
+/// Work that has waited this long is behind a backlog, and no longer merely between two turns.
+pub const OVERDUE: upwell_protocol::Duration = upwell_protocol::Duration::from_millis(100);

@@ -17,7 +17,7 @@ use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
     BlobId, CallerId, Counts, Displaced, Duration, Duty, Epoch, Failure, Forwarded, GroupId, Lsn, Mail, Need, NodeId,
-    Resources, SessionId, ShardId, TaskId, Time, earliest,
+    Prospect, Resources, SessionId, ShardId, TaskId, Time, earliest,
 };
 use upwell_store::tables::{Effect, Record};
 
@@ -338,6 +338,7 @@ impl Shard {
             }
             self.poll_drain(cx);
             self.keeper.poll(cx, &mut self.ledger);
+            self.poll_claims(cx);
             self.executor.poll(cx, &mut self.ledger, &mut self.keeper);
             while let Some(worker) = self.executor.staffing.poll_retirement(cx.now) {
                 self.reception().close(cx, worker);
@@ -372,6 +373,12 @@ impl Shard {
                 suspension::Step::Place(job) => self.place(cx, job),
                 suspension::Step::Settle(group) => self.settle_seats(cx, group),
             }
+        }
+    }
+
+    fn poll_claims(&mut self, cx: &mut Context) {
+        for group in self.executor.staffing.local.poll_claims(cx.now, |job| self.ledger.tables().job(job).is_none()) {
+            self.settle_seats(cx, group);
         }
     }
 
@@ -469,6 +476,14 @@ impl Shard {
         self.surveys.handle_answer(number, free);
         self.planner.handle_stuck(stuck);
         self.planner.handle_displaced(displaced);
+    }
+
+    pub fn handle_prospects(&mut self, prospects: Vec<Prospect>) {
+        self.planner.handle_prospects(prospects);
+    }
+
+    pub fn expect_group(&mut self, now: Time, group: GroupId, patience: Duration) {
+        self.executor.staffing.local.expect_group(now, group, patience);
     }
 
     pub fn handle_late(&mut self, now: Time, driver: CallerId, function: String) {

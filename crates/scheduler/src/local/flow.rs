@@ -2,8 +2,8 @@
 
 use upwell_protocol::{Class, Duration, NodeId, Parcel, Shape, ShardId, TaskId, Time, Want};
 
-use super::queue::{End, Queue};
-use super::{Local, Mobility};
+use super::queue::Queue;
+use super::{Key, Local, Mobility};
 use crate::RunTime;
 use crate::cost::{BULK_MOVE_WORK, LEAST_MOVE_TIME};
 
@@ -59,12 +59,12 @@ impl Local {
         }
     }
 
-    fn flows(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> bool {
+    fn flows(&self, (shape, mobility, _): &Key, queue: &Queue) -> bool {
         self.overflow.is_lasting() && *mobility == Mobility::Free && queue.run_time >= BULK_MOVE_WORK && can_flow(shape)
     }
 
     /// From the first sign of lasting overflow, so that the first helpers too are found for parcels.
-    pub(super) fn parcel(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> Option<Parcel> {
+    pub(super) fn parcel(&self, (shape, mobility, _): &Key, queue: &Queue) -> Option<Parcel> {
         let may_flow = self.overflow.has_begun()
             && *mobility == Mobility::Free
             && queue.run_time >= BULK_MOVE_WORK
@@ -74,7 +74,7 @@ impl Local {
 
     /// The queues that a helper has room for, and when each should make use of it. The results of another shard's tasks
     /// would not come back `here`.
-    fn flowing(&self, here: ShardId) -> impl Iterator<Item = (&(Shape, Mobility), &Queue, Time)> {
+    fn flowing(&self, here: ShardId) -> impl Iterator<Item = (&Key, &Queue, Time)> {
         let open = self.queues.iter().filter(move |(key, queue)| {
             self.flows(key, queue) && queue.shallowest().owner() == here && self.helpers.have_room_for(&key.0)
         });
@@ -104,7 +104,7 @@ impl Local {
             && (tasks.len() < parcel || self.helpers.has_room(helper, &key.0))
         {
             self.overflow.note_passed();
-            let task = self.pop(&key, End::Shallowest)?;
+            let task = self.pop_with(&key, Queue::pop_shallowest)?;
             self.helpers.note_departure(now, task, helper, &want);
             tasks.push(task);
         }
@@ -112,14 +112,14 @@ impl Local {
     }
 
     /// For a queue of brief tasks that flows: how many of them its helpers can be left to deal with.
-    pub(super) fn left_to_helpers(&self, key: &(Shape, Mobility), queue: &Queue) -> Option<u32> {
+    pub(super) fn left_to_helpers(&self, key: &Key, queue: &Queue) -> Option<u32> {
         let parcel = queue.flow_parcel(self.costs).filter(|_| self.flows(key, queue))?;
         Some((FLOOD_ROUND_TRIPS * self.helpers.windows()).saturating_mul(parcel.jobs))
     }
 
     /// When to ask a global scheduler about a queue that `overflows_at`. Were that done whenever the helpers were held up
     /// for a moment, the node would soon have tried every other.
-    pub(super) fn asks_at(&self, key: &(Shape, Mobility), queue: &Queue, overflows_at: Time) -> Time {
+    pub(super) fn asks_at(&self, key: &Key, queue: &Queue, overflows_at: Time) -> Time {
         match self.left_to_helpers(key, queue) {
             Some(left) if queue.len <= left => {
                 overflows_at.max(self.helpers.granted_at)

@@ -3,22 +3,34 @@
 mod blocked;
 mod flow;
 mod helpers;
+mod level;
+mod order;
 mod overflow;
 mod pace;
 mod queue;
+mod saving;
+mod shares;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want, earliest};
+use upwell_protocol::{
+    CallerId, Class, Duration, Line, Load, Outlook, Resources, Seat, Shape, TaskId, Time, UNIT, Want, earliest,
+};
 
 use self::blocked::Blocked;
 pub use self::blocked::Spell;
 use self::helpers::Helpers;
+pub use self::level::Function;
+use self::order::Choice;
 use self::overflow::OverflowMeter;
 use self::pace::Pace;
-use self::queue::{Arrival, End, Queue};
+pub use self::queue::Arrival;
+use self::queue::Queue;
+pub use self::saving::patience_after;
+use self::saving::{Claim, Claimant};
+use self::shares::{Grant, Shares};
 use crate::RunTime;
 use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME};
 use crate::gpus::Gpus;
@@ -26,15 +38,10 @@ use crate::gpus::Gpus;
 /// Jobs that have been passed on twice stay, unless none has started for this long.
 /// They must not starve beside idle cores.
 const RELUCTANCE: Duration = Duration::from_secs(1);
-/// Deep jobs go first, so the shallowest would starve on a busy node without a turn of its own after this long...
-const STARVATION: Duration = Duration::from_millis(100);
-/// ...and each such turn may leave one more parent blocked, so they are rationed.
-const STARVED_TURN_GAP: Duration = Duration::from_millis(10);
-/// How far [`Mobility::Guest`]s may overcommit a node.
-const GUEST_CPU: i64 = 2 * UNIT;
-/// A task that asks for no CPU always fits, so it stays queued while this many jobs lack a worker. Otherwise a whole tree
-/// of them would start, each in a process, before any was blocked.
-const MAX_UNSTAFFED: usize = 16;
+/// A report lists what tasks hold once they have run for this long.
+pub(crate) const LASTING: Duration = Duration::from_millis(50);
+/// How many queues a report names. They are the longest.
+const MAX_REPORTED_LINES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mobility {
@@ -52,10 +59,28 @@ pub enum Mobility {
     Guest,
 }
 
+/// The jobs of one queue have one shape, one mobility and one program.
+type Key = (Shape, Mobility, CallerId);
+
+/// One program's jobs that are to be passed on.
+#[derive(Clone)]
+pub struct Surplus {
+    pub want: Want,
+    pub program: CallerId,
+    pub since: Time,
+    pub must_leave: bool,
+}
+
 pub struct Local {
     load: Load,
     gpus: Gpus,
-    queues: BTreeMap<(Shape, Mobility), Queue>,
+    queues: BTreeMap<Key, Queue>,
+    shares: Shares,
+    claims: BTreeMap<Claimant, Claim>,
+    /// The claims are not reviewed before this.
+    look_at: Time,
+    /// When to see whether a job that was kept out of saved room may backfill it.
+    retry_at: Option<Time>,
     blocked: Blocked,
     pace: Pace,
     unstaffed: usize,
@@ -82,6 +107,10 @@ impl Local {
             load,
             gpus,
             queues,
+            shares: Shares::default(),
+            claims: BTreeMap::new(),
+            look_at: Time(0),
+            retry_at: None,
             blocked,
             pace,
             unstaffed: 0,
@@ -120,12 +149,12 @@ impl Local {
     pub fn has_brief_queue(&self) -> bool {
         self.queues
             .iter()
-            .any(|((_, mobility), queue)| *mobility == Mobility::Visitor || queue.is_dear_to_move(self.costs))
+            .any(|((_, mobility, _), queue)| *mobility == Mobility::Visitor || queue.is_dear_to_move(self.costs))
     }
 
     /// Whether all that waits here will have run before a task from elsewhere could arrive.
     pub fn is_calm(&self) -> bool {
-        self.queues.iter().all(|((_, mobility), queue)| match mobility {
+        self.queues.iter().all(|((_, mobility, _), queue)| match mobility {
             Mobility::Visitor => queue.is_short_visit(self.costs, self.task_cores()),
             _ => queue.is_short(self.costs, self.task_cores()),
         })
@@ -143,105 +172,58 @@ impl Local {
         own.iter().copied().chain(self.gpus.devices().filter(|device| !own.contains(device))).collect()
     }
 
-    pub fn push(
-        &mut self,
-        now: Time,
-        job: TaskId,
-        shape: Shape,
-        depth: u16,
-        mobility: Mobility,
-        run_time: impl Into<RunTime>,
-    ) {
-        let run_time = self.assume(run_time.into(), &shape);
-        self.enqueue(now, (shape, mobility), Arrival { job, depth, run_time, is_visitor: false });
+    pub fn push(&mut self, now: Time, mut arrival: Arrival, mobility: Mobility) {
+        arrival.run_time = self.assume(arrival.run_time, &arrival.shape);
+        self.enqueue(now, arrival, mobility, false);
     }
 
     /// For a job that another node has passed on, and that is still [`Mobility::Free`].
-    pub fn push_visitor(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, run_time: impl Into<RunTime>) {
-        let run_time = run_time.into();
-        let mobility = if run_time.usual >= BULK_MOVE_WORK && self.costs.outweigh(run_time.quick) {
-            Mobility::Visitor
-        } else {
-            Mobility::Free
-        };
-        self.enqueue(now, (shape, mobility), Arrival { job, depth, run_time, is_visitor: true });
+    pub fn push_visitor(&mut self, now: Time, arrival: Arrival) {
+        let is_brief = arrival.run_time.usual >= BULK_MOVE_WORK && self.costs.outweigh(arrival.run_time.quick);
+        self.enqueue(now, arrival, if is_brief { Mobility::Visitor } else { Mobility::Free }, true);
     }
 
-    fn enqueue(&mut self, now: Time, key: (Shape, Mobility), arrival: Arrival) {
-        self.queues.entry(key).or_insert_with(|| Queue::new(arrival.run_time)).push(now, arrival);
+    fn enqueue(&mut self, now: Time, arrival: Arrival, mobility: Mobility, is_visitor: bool) {
+        let Arrival { job, program, shape, function, depth, run_time } = arrival;
+        let queue = self.queues.entry((shape, mobility, program)).or_insert_with(|| Queue::new(now, run_time));
+        queue.has_visitors = is_visitor;
+        queue.note_run_time(run_time);
+        queue.admit(depth).push(now, job, function);
         self.load.queued += 1;
     }
 
-    /// The next job that can start, and what has been taken for it.
-    pub fn start(&mut self, now: Time) -> Option<(TaskId, Shape)> {
+    /// Whether the job has been given its resources.
+    pub fn has_started(&self, job: TaskId) -> bool {
+        self.shares.grant(job).is_some()
+    }
+
+    /// The next job that can start. It has its resources until [`Local::stop`].
+    pub fn start(&mut self, now: Time) -> Option<TaskId> {
         self.start_from(now, 0)
     }
 
     /// The same, on the CPU of a task at this depth that is polling. It may be waiting for a deeper job, so such a one
     /// starts even if the node is overcommitted.
-    pub fn start_on_loan(&mut self, now: Time, lender: &Shape, depth: u16) -> Option<(TaskId, Shape)> {
+    pub fn start_on_loan(&mut self, now: Time, lender: TaskId, depth: u16) -> Option<TaskId> {
         let debt = (-self.load.free.cpu).max(0);
-        self.lend(lender, 1);
+        self.set_lent(lender, true);
         self.load.free.cpu += debt;
         let deeper = self.start_from(now, depth.saturating_add(1));
         self.load.free.cpu -= debt;
         let started = deeper.or_else(|| self.start(now));
-        self.lend(lender, -1);
+        self.set_lent(lender, false);
         started
     }
 
-    fn start_from(&mut self, now: Time, least_depth: u16) -> Option<(TaskId, Shape)> {
-        self.pace.poll(now);
-        let are_enough_starting = self.unstaffed >= MAX_UNSTAFFED || self.pace.is_full();
-        let fits = |(shape, mobility): &(Shape, Mobility)| match shape.class {
-            Class::Task if are_enough_starting && is_coreless(shape) => false,
-            Class::Task if *mobility == Mobility::Guest => shape.resources.cpu <= self.load.free.cpu + GUEST_CPU,
-            Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
-            Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
-        };
-        let has_gpus = |shape: &Shape| self.gpus.has_room_for(shape.terms.seat, shape.gpus());
-        let is_deep_enough = |queue: &Queue| queue.depth_at(End::Deepest) >= least_depth;
-        let mut startable =
-            self.queues.iter().filter(|(key, queue)| fits(key) && has_gpus(&key.0) && is_deep_enough(queue));
-        self.blocked.poll(now);
-        let is_held_back = |key: &(Shape, Mobility), end| {
-            key.0.class == Class::Task && self.blocked.holds_back(self.queues[key].depth_at(end))
-        };
-        let Some((first, _)) = startable.clone().find(|(key, _)| !is_held_back(key, End::Deepest)) else {
-            let depth = startable.next()?.1.depth_at(End::Deepest);
-            self.blocked.note_held(now, depth);
-            return None;
-        };
-        let is_starved = |((shape, _), queue): &(&(Shape, Mobility), &Queue)| {
-            now - queue.shallowest_since() >= STARVATION && shape.terms.priority == first.0.terms.priority
-        };
-        let starved = (least_depth == 0 && now >= self.next_starved_turn).then(|| startable.find(is_starved)).flatten();
-        let has_given_way = |((shape, mobility), queue): &(&(Shape, Mobility), &Queue)| {
-            *mobility == Mobility::Visitor
-                && *shape == first.0
-                && now - queue.shallowest_since() >= self.costs.move_time() / 2
-        };
-        let first = self
-            .queues
-            .iter()
-            .find(has_given_way)
-            .filter(|_| least_depth == 0 && first.1 == Mobility::Free)
-            .map_or(first, |(key, _)| key);
-        let (key, end) = starved.map_or((first, End::Deepest), |(key, _)| (key, End::Shallowest));
-        let key = key.clone();
-        if end == End::Shallowest {
-            let gap = if is_held_back(&key, end) { self.blocked.patience() } else { STARVED_TURN_GAP };
-            self.next_starved_turn = now + gap;
-        } else if key.0.class == Class::Task {
-            self.blocked.note_started(self.queues[&key].depth_at(end));
-        }
-        if is_coreless(&key.0) {
-            self.pace.note_started(now, self.queues[&key].depth_at(end));
-        }
-        self.queues.get_mut(&key)?.served_at = now;
-        let job = self.pop(&key, end)?;
+    fn start_from(&mut self, now: Time, least_depth: u16) -> Option<TaskId> {
+        let Choice { key, end, backfills_until } = self.choose(now, least_depth)?;
+        let job = self.pop_with(&key, |queue| {
+            queue.served_at = now;
+            queue.pop_next(now, end)
+        })?;
+        self.note_served(&key);
         self.overflow.note_started();
-        let (mut taken, _) = key;
+        let (mut taken, _, program) = key;
         if taken.class == Class::DisplacedActor {
             // Tasks keep a core, or a run that filled its cluster would stop for good on losing a machine.
             taken.resources.cpu = taken.resources.cpu.min(self.load.capacity.cpu - UNIT).max(0);
@@ -253,21 +235,32 @@ impl Local {
             self.load.capacity.subtract(&taken.resources);
             self.load.actors += 1;
         }
-        Some((job, taken))
+        self.shares.insert(job, Grant { taken, program, since: now, is_lent: false, backfills_until });
+        Some(job)
     }
 
-    /// Takes the next job of this shape if it is `wanted`, to run on what another job has taken.
-    pub fn take_next(&mut self, shape: &Shape, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
-        let mut alike = self.queues.iter().filter(|((queued, _), _)| queued == shape);
-        let key = alike.find(|(_, queue)| wanted(queue.deepest()))?.0.clone();
+    /// Takes a program's next job of this shape if it is `wanted`, to run on what another job has taken.
+    pub fn take_next(&mut self, shape: &Shape, program: CallerId, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
+        let mut alike = self.queues.iter_mut().filter(|(key, _)| key.2 == program && key.0 == *shape);
+        let (job, emptied) =
+            alike.find_map(|(key, queue)| Some((queue.pop_if(&wanted)?, (queue.len == 0).then(|| key.clone()))))?;
         self.overflow.note_started();
-        self.pop(&key, End::Deepest)
+        self.load.queued -= 1;
+        emptied.inspect(|key| _ = self.remove_queue(key));
+        Some(job)
     }
 
     /// Returns a job that was taken to the head of its queue.
-    pub fn put_back(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility) {
-        self.queues.entry((shape, mobility)).or_default().put_back(now, job, depth);
+    pub fn put_back(&mut self, now: Time, arrival: Arrival, mobility: Mobility) {
+        let Arrival { job, program, shape, function, depth, .. } = arrival;
+        let queue = self.queues.entry((shape, mobility, program));
+        queue.or_insert_with(|| Queue::new(now, RunTime::default())).admit(depth).put_back(now, job, function);
         self.load.queued += 1;
+    }
+
+    /// Gives `next` all that `task` had taken.
+    pub fn pass_on(&mut self, task: TaskId, next: TaskId) {
+        self.shares.pass_on(task, next);
     }
 
     /// The queued jobs for each core that tasks have.
@@ -275,8 +268,15 @@ impl Local {
         self.load.queued.div_ceil(self.task_cores()) as usize
     }
 
-    pub fn stop(&mut self, job: TaskId, taken: &Shape) {
-        if is_coreless(taken) {
+    /// The task has run to its end.
+    pub fn note_finished(&mut self, now: Time, task: TaskId) {
+        self.shares.note_finished(now, task);
+    }
+
+    /// Takes back the job's resources, if it has any.
+    pub fn stop(&mut self, job: TaskId) {
+        let Some(taken) = self.shares.remove(job) else { return };
+        if is_coreless(&taken) {
             self.pace.note_stopped();
         }
         self.gpus.give_back(job);
@@ -320,34 +320,44 @@ impl Local {
         }
     }
 
-    /// When a task that is held back, because so many are blocked, may start after all.
+    /// When a job that fits, but is kept waiting, may start after all.
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.blocked.deadline(), self.pace.deadline()])
+        earliest([self.blocked.deadline(), self.pace.deadline(), self.retry_at, self.saving_ends_at()])
     }
 
     /// A blocked task lends out its CPU.
-    pub fn block(&mut self, taken: &Shape, depth: u16) -> Spell {
-        if is_coreless(taken) {
+    pub fn block(&mut self, task: TaskId, depth: u16) -> Spell {
+        if is_coreless(self.set_lent(task, true)) {
             self.pace.note_stopped();
         }
-        self.lend(taken, 1);
         self.blocked.add(depth)
     }
 
     /// It takes the CPU back at once, even if that overcommits the node: it has done part of its work already.
-    pub fn unblock(&mut self, taken: &Shape, spell: Spell) {
+    pub fn unblock(&mut self, task: TaskId, spell: Spell) {
         self.blocked.remove(spell);
-        self.lend(taken, -1);
+        self.set_lent(task, false);
     }
 
-    fn lend(&mut self, taken: &Shape, sign: i64) {
-        self.load.free.cpu += sign * taken.resources.cpu;
-        for name in taken.terms.seat.iter().flat_map(|seat| seat.names("CPU")) {
-            if let Some(amount) = taken.resources.other.get(&name) {
-                *self.load.free.other.entry(name).or_default() += sign * amount;
-                self.load.note_change(&taken.resources);
-            }
+    /// Returns what the task has taken.
+    fn set_lent(&mut self, task: TaskId, is_lent: bool) -> &Shape {
+        let (grant, cpu) = self.shares.set_lent(task, is_lent);
+        match is_lent {
+            true => self.load.free.add(&cpu),
+            false => self.load.free.subtract(&cpu),
         }
+        self.load.note_change(&cpu);
+        &grant.taken
+    }
+
+    pub fn outlook(&self, now: Time) -> Outlook {
+        let mut queues = Vec::from_iter(&self.queues);
+        if queues.len() > MAX_REPORTED_LINES {
+            queues.select_nth_unstable_by_key(MAX_REPORTED_LINES, |(_, queue)| std::cmp::Reverse(queue.len));
+            queues.truncate(MAX_REPORTED_LINES);
+        }
+        let queued = queues.into_iter().map(|((shape, _, program), queue)| (Line::of(*program, shape), queue.len));
+        Outlook { queued: queued.collect(), lasting: self.shares.lasting(now, LASTING) }
     }
 
     /// Whether this is a task that lacks only CPU, and cannot have it until an actor ends.
@@ -355,8 +365,8 @@ impl Local {
         shape.class == Class::Task && shape.resources.other.is_empty() && shape.resources.cpu > self.load.capacity.cpu
     }
 
-    fn movable(&self) -> impl Iterator<Item = (&(Shape, Mobility), &Queue, Time)> {
-        self.queues.iter().filter_map(|(key @ (shape, mobility), queue)| {
+    fn movable(&self) -> impl Iterator<Item = (&Key, &Queue, Time)> {
+        self.queues.iter().filter_map(|(key @ (shape, mobility, _), queue)| {
             let since = queue.shallowest_since();
             match mobility {
                 Mobility::Pinned => None,
@@ -377,34 +387,40 @@ impl Local {
         self.movable().map(|(_, _, at)| at).min()
     }
 
-    pub fn surplus(&self, now: Time) -> impl Iterator<Item = Want> {
+    pub fn surplus(&self, now: Time) -> impl Iterator<Item = Surplus> {
         let due = self.movable().filter(move |(_, _, at)| *at <= now);
-        due.map(|(key, queue, _)| self.want(key, queue))
+        due.map(|(key, queue, _)| Surplus {
+            want: self.want(key, queue),
+            program: key.2,
+            since: queue.shallowest_since(),
+            must_leave: !self.load.capacity.covers(&key.0.resources),
+        })
     }
 
-    fn want(&self, key: &(Shape, Mobility), queue: &Queue) -> Want {
+    fn want(&self, key: &Key, queue: &Queue) -> Want {
         let (parcel, beyond_helpers) =
             (self.parcel(key, queue), queue.len.saturating_sub(self.left_to_helpers(key, queue).unwrap_or(0)));
         let count = beyond_helpers.max(parcel.map_or(0, |parcel| parcel.jobs)).min(queue.len);
         Want { shape: key.0.clone(), count, may_queue: self.may_queue(key, queue), parcel }
     }
 
-    fn may_queue(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> bool {
-        (*mobility != Mobility::Reluctant && !queue.has_visitors) || !self.load.capacity.covers(&shape.resources)
+    fn may_queue(&self, (shape, mobility, _): &Key, queue: &Queue) -> bool {
+        (shape.class == Class::Task && *mobility != Mobility::Reluctant && !queue.has_visitors)
+            || !self.load.capacity.covers(&shape.resources)
     }
 
     /// Gives up a job of the kind that credit was asked for, if one is still waiting.
-    pub fn surrender(&mut self, now: Time, want: &Want) -> Option<TaskId> {
+    pub fn surrender(&mut self, now: Time, want: &Want, program: CallerId) -> Option<TaskId> {
         let is_willing = |mobility, queue: &Queue, at| {
             at <= now || (mobility == Mobility::Free && !queue.is_worth_keeping(self.costs, self.task_cores()))
         };
-        let mut alike = self
-            .movable()
-            .filter(|(key, queue, _)| key.0 == want.shape && (!want.may_queue || self.may_queue(key, queue)));
-        let key = alike.find(|((_, mobility), queue, at)| is_willing(*mobility, queue, *at))?.0.clone();
+        let mut alike = self.movable().filter(|(key, queue, _)| {
+            key.2 == program && key.0 == want.shape && (!want.may_queue || self.may_queue(key, queue))
+        });
+        let key = alike.find(|((_, mobility, _), queue, at)| is_willing(*mobility, queue, *at))?.0.clone();
         drop(alike);
         self.overflow.note_passed();
-        self.pop(&key, End::Shallowest)
+        self.pop_with(&key, Queue::pop_shallowest)
     }
 
     /// Gives up every waiting job that could run elsewhere.
@@ -413,19 +429,28 @@ impl Local {
     }
 
     pub fn surrender_where(&mut self, unwanted: impl Fn(&Shape, Mobility) -> bool) -> Vec<TaskId> {
-        let queues = self.queues.extract_if(.., |(shape, mobility), _| unwanted(shape, *mobility));
-        let jobs: Vec<_> = queues.flat_map(|(_, queue)| queue.into_jobs()).collect();
+        let keys =
+            Vec::from_iter(self.queues.keys().filter(|(shape, mobility, _)| unwanted(shape, *mobility)).cloned());
+        let jobs: Vec<_> = keys.iter().flat_map(|key| self.remove_queue(key).into_jobs()).collect();
         self.load.queued -= jobs.len() as u32;
         jobs
     }
 
-    fn pop(&mut self, key: &(Shape, Mobility), end: End) -> Option<TaskId> {
+    fn pop_with(&mut self, key: &Key, pop: impl FnOnce(&mut Queue) -> Option<TaskId>) -> Option<TaskId> {
         let queue = self.queues.get_mut(key)?;
-        let job = queue.pop(end);
+        let job = pop(queue)?;
         if queue.len == 0 {
-            self.queues.remove(key);
+            self.remove_queue(key);
         }
         self.load.queued -= 1;
         Some(job)
+    }
+
+    fn remove_queue(&mut self, key: &Key) -> Queue {
+        let (key, queue) = self.queues.remove_entry(key).expect("it was just found");
+        if queue.has_claim {
+            self.claims.remove(&Claimant::Queue(key));
+        }
+        queue
     }
 }

@@ -1,9 +1,10 @@
-//! The waiting jobs of one shape, and when they are better off on another node.
+//! One program's waiting jobs of one shape, and when they are better off on another node.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use upwell_protocol::{Duration, Parcel, TaskId, Time};
+use upwell_protocol::{CallerId, Duration, Parcel, Shape, TaskId, Time};
 
+use super::level::{Function, Level};
 use crate::RunTime;
 use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME};
 
@@ -16,55 +17,72 @@ pub(super) const STALL: Duration = Duration::from_millis(3);
 /// the shallowest gives another node the most work for one move.
 #[derive(Default)]
 pub(super) struct Queue {
-    levels: BTreeMap<u16, VecDeque<(TaskId, Time)>>,
+    levels: BTreeMap<u16, Level>,
     pub len: u32,
     /// About how long each of the latest jobs will run.
     pub run_time: Duration,
     /// The same by [`RunTime::quick`].
     quick_time: Duration,
+    pub began_at: Time,
     pub served_at: Time,
+    /// It has been overtaken: see [`super::saving`].
+    pub has_claim: bool,
     /// The latest job is another node's overflow. Nodes that evened out such queues would all pick the same short one.
     pub has_visitors: bool,
 }
 
-pub(super) struct Arrival {
+/// A job that is to wait for a node's resources.
+pub struct Arrival {
     pub job: TaskId,
+    /// Its driver.
+    pub program: CallerId,
+    pub shape: Shape,
+    pub function: Function,
     pub depth: u16,
     pub run_time: RunTime,
-    pub is_visitor: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum End {
     Shallowest,
+    Oldest,
     Deepest,
 }
 
 impl Queue {
-    pub fn new(RunTime { usual, quick, .. }: RunTime) -> Self {
-        Queue { run_time: usual, quick_time: quick, ..Queue::default() }
+    pub fn new(now: Time, RunTime { usual, quick, .. }: RunTime) -> Self {
+        Queue { run_time: usual, quick_time: quick, began_at: now, ..Queue::default() }
     }
 
-    pub fn push(&mut self, now: Time, Arrival { job, depth, run_time, is_visitor }: Arrival) {
-        self.has_visitors = is_visitor;
+    pub fn note_run_time(&mut self, run_time: RunTime) {
         self.run_time = (self.run_time * 15 + run_time.usual) / 16;
         self.quick_time = (self.quick_time * 15 + run_time.quick) / 16;
-        self.levels.entry(depth).or_default().push_back((job, now));
-        self.len += 1;
     }
 
-    pub fn put_back(&mut self, now: Time, job: TaskId, depth: u16) {
-        let level = self.levels.entry(depth).or_default();
-        level.push_front((job, level.front().map_or(now, |(_, since)| *since)));
+    /// Where one more job is to be put.
+    pub fn admit(&mut self, depth: u16) -> &mut Level {
         self.len += 1;
+        self.levels.entry(depth).or_default()
     }
 
     pub fn into_jobs(self) -> impl Iterator<Item = TaskId> {
-        self.levels.into_values().flatten().map(|(job, _)| job)
+        self.levels.into_values().flat_map(Level::into_jobs)
+    }
+
+    pub fn unserved_for(&self, now: Time) -> Duration {
+        now - self.served_at.max(self.began_at)
+    }
+
+    pub fn has_consumers(&self) -> bool {
+        self.levels.values().any(Level::has_consumers)
+    }
+
+    pub fn oldest_since(&self) -> Time {
+        self.levels.values().map(|level| level.oldest().0).min().expect("an empty queue is removed")
     }
 
     pub fn shallowest_since(&self) -> Time {
-        self.levels.values().next().expect("an empty queue is removed")[0].1
+        self.levels.values().next().expect("an empty queue is removed").oldest().0
     }
 
     /// When a job that is free to leave should, if `cores` serve the queue.
@@ -127,32 +145,41 @@ impl Queue {
     }
 
     pub fn shallowest(&self) -> TaskId {
-        self.levels.values().next().expect("an empty queue is removed")[0].0
-    }
-
-    pub fn deepest(&self) -> TaskId {
-        self.levels.values().next_back().expect("an empty queue is removed")[0].0
+        self.levels.values().next().expect("an empty queue is removed").oldest().1
     }
 
     pub fn depth_at(&self, end: End) -> u16 {
         let level = match end {
             End::Shallowest => self.levels.first_key_value(),
+            End::Oldest => self.levels.iter().min_by_key(|(_, level)| level.oldest().0),
             End::Deepest => self.levels.last_key_value(),
         };
         *level.expect("an empty queue is removed").0
     }
 
-    pub fn pop(&mut self, end: End) -> TaskId {
-        let level = match end {
-            End::Shallowest => self.levels.first_entry(),
-            End::Deepest => self.levels.last_entry(),
-        };
-        let mut level = level.expect("an empty queue is removed");
-        let (job, _) = level.get_mut().pop_front().expect("an empty level is removed");
-        if level.get().is_empty() {
-            level.remove();
+    /// The job to run next.
+    pub fn pop_next(&mut self, now: Time, end: End) -> Option<TaskId> {
+        self.pop(end, |level| Some(level.pop_next(now)))
+    }
+
+    /// The job to pass on next.
+    pub fn pop_shallowest(&mut self) -> Option<TaskId> {
+        self.pop(End::Shallowest, |level| Some(level.pop_oldest()))
+    }
+
+    /// One that could be next to run, if it is `wanted`.
+    pub fn pop_if(&mut self, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
+        self.pop(End::Deepest, |level| level.pop_if(wanted))
+    }
+
+    fn pop(&mut self, end: End, pop: impl FnOnce(&mut Level) -> Option<TaskId>) -> Option<TaskId> {
+        let depth = self.depth_at(end);
+        let level = self.levels.get_mut(&depth)?;
+        let job = pop(level)?;
+        if level.is_empty() {
+            self.levels.remove(&depth);
         }
         self.len -= 1;
-        job
+        Some(job)
     }
 }

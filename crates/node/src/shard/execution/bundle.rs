@@ -76,7 +76,7 @@ fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, si
     let shape = shape_of(ledger.tables().job(first.spec.id).expect("a step is run from the tables"));
     // Code that may be shown to a declared task may not yet be shown to others.
     let likeness = |spec: &Spec| (spec.code(), spec.driver, spec.deterministic, spec.runs_ahead);
-    let alike = likeness(&first.spec);
+    let (alike, program) = (likeness(&first.spec), first.spec.driver);
     let can_follow = |job: &Job| {
         let is_fresh = job.step(0).is_some_and(|step| !step.has_run());
         is_fresh && job.can_risk_a_crash() && likeness(job.spec()) == alike
@@ -85,7 +85,7 @@ fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, si
     runs.push(first);
     while runs.len() < size && size_bytes < MAX_BUNDLE_BYTES {
         let is_wanted = |id: TaskId| ledger.tables().job(id).is_some_and(can_follow);
-        let Some(job) = local.take_next(&shape, is_wanted) else { break };
+        let Some(job) = local.take_next(&shape, program, is_wanted) else { break };
         let mut run = order(ledger, StepId { job, index: 0 }, Vec::new(), Vec::new());
         let sight = Sight::of_arguments(&run.spec, &run.spec);
         // A task whose values cannot be shown yet is queued again when they can.

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
 use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, TaskId, Time, Value, earliest};
-use upwell_scheduler::{Mobility, RunTimes};
+use upwell_scheduler::{Mobility, RunTime, RunTimes};
 use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Reach, Record, StepId};
 
 use super::actor::Host;
@@ -24,7 +24,7 @@ use super::{bundle, captures, carriers, cuts, outcome};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Sight, Waiter};
-use crate::shard::placement::{is_pinned, mobility_of, shape_of};
+use crate::shard::placement::{arrival_of, is_pinned, mobility_of};
 use crate::shard::upkeep::Keeper;
 
 /// Asking for this many values takes some milliseconds. All of a long history's would silence the node for seconds.
@@ -102,17 +102,17 @@ impl Executor {
     }
 
     pub fn enqueue(&mut self, now: Time, job: &Job, mobility: Mobility) {
-        let (shape, code) = (shape_of(job), job.spec().code());
-        let is_shut_out = mobility == Mobility::Free && self.staffing.local.shuts_out(&shape);
+        let code = job.spec().code();
+        let arrival = arrival_of(job, self.run_times.estimate(code));
+        let is_shut_out = mobility == Mobility::Free && self.staffing.local.shuts_out(&arrival.shape);
         let is_guest = is_shut_out && code.is_some_and(|code| self.run_times.welcomes_guest(code));
         let mobility = if is_guest { Mobility::Guest } else { mobility };
-        let (local, id, run_time) = (&mut self.staffing.local, job.spec().id, self.run_times.estimate(code));
         match (mobility, job.last_move) {
-            (Mobility::Free, Some(MoveReason::Overflow)) => local.push_visitor(now, id, shape, job.depth, run_time),
-            _ => local.push(now, id, shape, job.depth, mobility, run_time),
+            (Mobility::Free, Some(MoveReason::Overflow)) => self.staffing.local.push_visitor(now, arrival),
+            _ => self.staffing.local.push(now, arrival, mobility),
         }
         if job.actor.is_none() {
-            self.lateness.note_queued_task(now, id);
+            self.lateness.note_queued_task(now, job.spec().id);
         }
     }
 
@@ -346,7 +346,7 @@ impl Executor {
     pub fn take_back(&mut self, now: Time, ledger: &Ledger, task: TaskId) {
         let followers = self.attempts.get_mut(&task).map(|attempt| std::mem::take(&mut attempt.followers));
         for job in followers.into_iter().flatten().rev().filter_map(|id| ledger.tables().job(id)) {
-            self.staffing.local.put_back(now, job.spec().id, shape_of(job), job.depth, mobility_of(job, ledger.shard));
+            self.staffing.local.put_back(now, arrival_of(job, RunTime::default()), mobility_of(job, ledger.shard));
         }
         if let Some(code) = ledger.tables().job(task).and_then(|job| job.spec().code()) {
             self.run_times.note(code, BUNDLE_LIFE);

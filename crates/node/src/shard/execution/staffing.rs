@@ -1,6 +1,6 @@
 //! Gives jobs the node's resources, and then worker processes, and takes both back.
 
-use upwell_protocol::{GroupId, Map, Resources, SessionId, Shape, TaskId, Tenant, Time, UNIT, Variables, earliest};
+use upwell_protocol::{GroupId, Map, Resources, SessionId, TaskId, Tenant, Time, UNIT, Variables, earliest};
 use upwell_scheduler::{Local, Pool};
 
 use super::attempt::Attempt;
@@ -10,8 +10,6 @@ use crate::shard::placement::is_pinned;
 pub(crate) struct Staffing {
     pub local: Local,
     pool: Pool,
-    /// What each started job has taken from `local`.
-    taken: Map<TaskId, Shape>,
     /// Started jobs that lack only a worker.
     unstaffed: Vec<TaskId>,
     /// Jobs that may have only a worker that was forked after this.
@@ -25,7 +23,6 @@ impl Staffing {
         Staffing {
             pool: Pool::new((resources.cpu.max(0) as usize).div_ceil(UNIT as usize)),
             local: Local::new(resources),
-            taken: Map::default(),
             unstaffed: Vec::new(),
             new_since: Map::default(),
             spent: Vec::new(),
@@ -53,14 +50,12 @@ impl Staffing {
 
     /// Whether the job has been given its resources.
     pub fn has_started(&self, job: TaskId) -> bool {
-        self.taken.contains_key(&job)
+        self.local.has_started(job)
     }
 
     pub fn start_next(&mut self, now: Time) -> Option<TaskId> {
         self.local.set_unstaffed(self.unstaffed.len());
-        let (job, taken) = self.local.start(now)?;
-        self.taken.insert(job, taken);
-        Some(job)
+        self.local.start(now)
     }
 
     /// A task that has looked for a value in vain lends its CPU to one job at a time, which is to be staffed.
@@ -68,8 +63,7 @@ impl Staffing {
         if poller.blocked > 0 || poller.borrower.is_some_and(|job| self.has_started(job)) {
             return;
         }
-        if let Some((job, taken)) = self.local.start_on_loan(now, &self.taken[&poller.step.job], poller.depth) {
-            self.taken.insert(job, taken);
+        if let Some(job) = self.local.start_on_loan(now, poller.step.job, poller.depth) {
             self.await_worker(job);
             poller.borrower = Some(job);
         }
@@ -114,13 +108,13 @@ impl Staffing {
 
     /// Gives `next` all that `task` had taken.
     pub fn pass_on(&mut self, task: TaskId, next: TaskId) {
-        let taken = self.taken.remove(&task).expect("a running task has started");
-        self.taken.insert(next, taken);
+        self.local.pass_on(task, next);
     }
 
     pub fn finish(&mut self, now: Time, worker: SessionId, task: TaskId) {
         self.pool.finish(now, worker);
         self.spent.extend(self.local.gpus_of(task).first().map(|_| worker));
+        self.local.note_finished(now, task);
         self.release(task);
     }
 
@@ -133,17 +127,15 @@ impl Staffing {
 
     pub fn release(&mut self, job: TaskId) {
         self.new_since.remove(&job);
-        if let Some(taken) = self.taken.remove(&job) {
-            self.local.stop(job, &taken);
-        }
+        self.local.stop(job);
     }
 
     pub fn block(&mut self, attempt: &mut Attempt) {
-        attempt.spell = self.local.block(&self.taken[&attempt.step.job], attempt.depth);
+        attempt.spell = self.local.block(attempt.step.job, attempt.depth);
     }
 
     pub fn unblock(&mut self, attempt: &Attempt) {
-        self.local.unblock(&self.taken[&attempt.step.job], attempt.spell);
+        self.local.unblock(attempt.step.job, attempt.spell);
     }
 
     /// Gives up every job that has no worker and could run elsewhere.

@@ -1,7 +1,7 @@
 //! A job as the schedulers see it: what it needs, and how readily it moves.
 
 use upwell_protocol::{Class, Placement, Shape, ShardId, TaskId, WhenBusy};
-use upwell_scheduler::Mobility;
+use upwell_scheduler::{Arrival, Function, Mobility, RunTime};
 use upwell_store::tables::Job;
 
 use crate::shard::log::Ledger;
@@ -18,6 +18,13 @@ pub(crate) fn shape_of(job: &Job) -> Shape {
     let resources = job.demand().resources.clone();
     let terms = job.demand().terms.clone();
     Shape { class, resources: terms.seat.map(|seat| seat.needs(&resources)).unwrap_or(resources), terms }
+}
+
+pub(crate) fn arrival_of(job: &Job, run_time: RunTime) -> Arrival {
+    let spec = job.spec();
+    // The first of a task's needs is its code.
+    let function = Function { code: spec.code(), is_consumer: job.actor.is_none() && spec.needs.len() > 1 };
+    Arrival { job: spec.id, program: spec.driver, shape: shape_of(job), function, depth: job.depth, run_time }
 }
 
 /// How readily the job leaves the shard `here`. A wish for some other node is no reason to stay.

@@ -5,13 +5,14 @@ mod drain;
 mod intake;
 mod placer;
 mod planner;
+mod prospects;
 pub(crate) mod seats;
 mod starvation;
 mod surveys;
 pub(crate) mod suspension;
 mod ticket;
 
-pub(crate) use self::demand::{is_pinned, mobility_of, shape_of};
+pub(crate) use self::demand::{arrival_of, is_pinned, mobility_of, shape_of};
 pub(crate) use self::drain::Drain;
 pub(crate) use self::intake::Intake;
 pub(crate) use self::placer::{Placer, send_ahead};

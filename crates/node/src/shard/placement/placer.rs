@@ -5,10 +5,10 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use upwell_protocol::session::Notice;
 use upwell_protocol::{
-    BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, NodeId, NodeInfo, Peer, Placement, PlacementMessage,
-    Resources, Shape, ShardId, Spec, TaskId, Time, Want, WhenBusy, earliest,
+    BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Line, NodeId, NodeInfo, Outlook, Overdue, Peer,
+    Placement, PlacementMessage, Resources, Shape, ShardId, Spec, TaskId, Time, Want, WhenBusy, earliest,
 };
-use upwell_scheduler::{Asker, Local, Reach, Reporter, Schedulers};
+use upwell_scheduler::{Asker, Local, OVERDUE, Reach, Reporter, Schedulers, Surplus};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
 use super::demand::{MAX_MOVES, mobility_of, shape_of};
@@ -30,8 +30,8 @@ const RECENT_ARGUMENTS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Placer {
-    /// Jobs that wait for a global scheduler to say where they go.
-    outbound: BTreeMap<Shape, VecDeque<TaskId>>,
+    /// Jobs that wait for a global scheduler to say where they go, and since when, by their shapes and programs.
+    outbound: BTreeMap<(Shape, CallerId), VecDeque<(Time, TaskId)>>,
     /// Jobs that wait for one particular node: until when, and since when.
     stranded: BTreeSet<(Time, Time, TaskId)>,
     /// Those that wait for it without a limit, in the order in which they came.
@@ -42,7 +42,7 @@ pub(crate) struct Placer {
     awaited: BTreeMap<NodeId, Time>,
     asker: Asker,
     /// The open request for credit.
-    asked: Vec<Want>,
+    asked: Vec<Surplus>,
     /// Who has yet to answer it.
     unanswered_by: Option<Peer>,
     reporter: Reporter,
@@ -95,6 +95,24 @@ fn pass_to_helpers(cx: &mut Context, ledger: &mut Ledger, local: &mut Local) {
     }
 }
 
+fn report(now: Time, local: &Local) -> PlacementMessage {
+    match local.outlook(now) {
+        outlook if outlook == Outlook::default() => PlacementMessage::Report(local.load().clone()),
+        outlook => PlacementMessage::BusyReport(local.load().clone(), outlook),
+    }
+}
+
+fn request_for_credit(now: Time, ticket: u64, surplus: &[Surplus]) -> PlacementMessage {
+    let is_overdue = |it: &Surplus| now - it.since >= OVERDUE;
+    if !surplus.iter().any(is_overdue) {
+        return PlacementMessage::Overflow { ticket, wants: surplus.iter().map(|it| it.want.clone()).collect() };
+    }
+    let overdue = |it: &Surplus| {
+        is_overdue(it).then(|| Overdue { line: Line::of(it.program, &it.want.shape), must_leave: it.must_leave })
+    };
+    PlacementMessage::Overdue { ticket, wants: surplus.iter().map(|it| (it.want.clone(), overdue(it))).collect() }
+}
+
 /// Lets a task wait for its arguments on the one node that it may run on. They then need no save on their way to it.
 pub(crate) fn send_ahead(cx: &mut Context, ledger: &mut Ledger, id: TaskId) {
     let job = ledger.tables().job(id).filter(|_| ledger.tables().lacks_arguments(id));
@@ -145,7 +163,7 @@ impl Placer {
             }
             Destination::Outbound => {
                 self.warn_if_too_large(cx, job);
-                self.outbound.entry(shape_of(job)).or_default().push_back(id);
+                self.outbound.entry((shape_of(job), job.spec().driver)).or_default().push_back((cx.now, id));
                 self.asker.hurry();
             }
             Destination::Nowhere(reason) => {
@@ -286,8 +304,9 @@ impl Placer {
         executor: &mut Executor,
         which: impl Fn(&Shape) -> bool,
     ) {
-        let jobs: Vec<_> = self.outbound.extract_if(.., |shape, _| which(shape)).flat_map(|(_, jobs)| jobs).collect();
-        jobs.into_iter().for_each(|job| self.place(cx, ledger, executor, job));
+        let jobs: Vec<_> =
+            self.outbound.extract_if(.., |(shape, _), _| which(shape)).flat_map(|(_, jobs)| jobs).collect();
+        jobs.into_iter().for_each(|(_, job)| self.place(cx, ledger, executor, job));
     }
 
     pub fn handle_credit(
@@ -303,10 +322,10 @@ impl Placer {
         }
         self.unanswered_by = None;
         let was_spare = self.outbound.is_empty() && grants.iter().any(|grants| !grants.is_empty());
-        let (wanted, mut used) = (self.asked.iter().map(|want| want.count).sum(), 0);
-        for (want, grants) in std::mem::take(&mut self.asked).into_iter().zip(grants) {
+        let (wanted, mut used) = (self.asked.iter().map(|it| it.want.count).sum(), 0);
+        for (surplus, grants) in std::mem::take(&mut self.asked).into_iter().zip(grants) {
             for (node, count) in grants {
-                used += (0..count).take_while(|_| self.pass_on(cx, ledger, executor, &want, node)).count() as u32;
+                used += (0..count).take_while(|_| self.pass_on(cx, ledger, executor, &surplus, node)).count() as u32;
             }
         }
         self.outbound.retain(|_, jobs| !jobs.is_empty());
@@ -319,7 +338,7 @@ impl Placer {
         cx: &mut Context,
         ledger: &mut Ledger,
         executor: &mut Executor,
-        want: &Want,
+        Surplus { want, program, .. }: &Surplus,
         to: NodeId,
     ) -> bool {
         let (shape, stays) = (&want.shape, to.shard() == ledger.shard);
@@ -327,9 +346,10 @@ impl Placer {
         let local = &mut executor.staffing.local;
         let is_shunned = cx.outbox.bypasses.is_broken(taker.peer)
             && local.surplus_at().is_none_or(|since| cx.now < since + BYPASS_RELUCTANCE);
-        let outbound = self.outbound.get_mut(shape).and_then(VecDeque::pop_front);
+        let outbound = self.outbound.get_mut(&(shape.clone(), *program)).and_then(|jobs| Some(jobs.pop_front()?.1));
         let was_queued = outbound.is_none();
-        let Some(id) = outbound.or_else(|| (!stays && !is_shunned).then(|| local.surrender(cx.now, want))?) else {
+        let Some(id) = outbound.or_else(|| (!stays && !is_shunned).then(|| local.surrender(cx.now, want, *program))?)
+        else {
             return false;
         };
         match ledger.tables().job(id) {
@@ -360,26 +380,25 @@ impl Placer {
         if self.reporter.deadline(local) <= cx.now {
             for scheduler in self.reporter.report(cx.now, local, Schedulers::of(cx.view, cx.me())) {
                 if ledger.shard.home() == cx.me() {
-                    cx.send(scheduler, PlacementMessage::Report(local.load().clone()));
+                    cx.send(scheduler, report(cx.now, local));
                 }
             }
         }
         if self.ask_at(executor).is_some_and(|at| at <= cx.now) {
             self.outbound.retain(|_, jobs| {
-                while jobs.pop_front_if(|job| ledger.tables().job(*job).is_none()).is_some() {}
+                while jobs.pop_front_if(|(_, job)| ledger.tables().job(*job).is_none()).is_some() {}
                 !jobs.is_empty()
             });
-            let outbound = self.outbound.iter().map(|(shape, jobs)| Want {
-                shape: shape.clone(),
-                count: jobs.len() as u32,
-                may_queue: true,
-                parcel: None,
+            let outbound = self.outbound.iter().map(|((shape, program), jobs)| Surplus {
+                want: Want { shape: shape.clone(), count: jobs.len() as u32, may_queue: true, parcel: None },
+                program: *program,
+                since: jobs[0].0,
+                must_leave: true,
             });
-            let wants: Vec<_> = outbound.chain(executor.staffing.local.surplus(cx.now)).collect();
-            self.asked.clone_from(&wants);
+            self.asked = outbound.chain(executor.staffing.local.surplus(cx.now)).collect();
             let reach = match executor.staffing.local.surplus_at().filter(|_| self.outbound.is_empty()) {
                 Some(since) => Reach::Nearby {
-                    cores: wants.iter().map(Want::cores).sum(),
+                    cores: self.asked.iter().map(|it| it.want.cores()).sum(),
                     waited: cx.now - since,
                     move_time: executor.staffing.local.move_time(),
                 },
@@ -391,7 +410,7 @@ impl Placer {
                     cx.outbox.bypasses.doubt(silent);
                 }
                 let ticket = Ticket { shard: ledger.shard, number }.into();
-                cx.send(scheduler, PlacementMessage::Overflow { ticket, wants });
+                cx.send(scheduler, request_for_credit(cx.now, ticket, &self.asked));
             }
         }
     }

@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Notice;
-use upwell_protocol::{CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Resources, Time};
+use upwell_protocol::{
+    CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Prospect, Resources, Time,
+};
 use upwell_scheduler::{MAX_DISPLACED, Room, arrange};
 use upwell_store::tables::{Decision, Record};
 
+use super::prospects::Prospects;
 use super::surveys::Surveys;
 use crate::context::Context;
 use crate::shard::log::Ledger;
@@ -32,6 +35,7 @@ pub(crate) struct Planner {
     /// `None` during a survey, and while no group is displaced or would fit even an empty cluster.
     survey_at: Option<Time>,
     pause: Duration,
+    prospects: Prospects,
     warned: BTreeSet<(CallerId, Resources)>,
 }
 
@@ -51,6 +55,11 @@ fn fits_afresh(spec: &GroupSpec, layout: &Layout, rooms: &[Room]) -> bool {
     arrange(spec, &vec![None; layout.len()], &mut rooms).is_some()
 }
 
+fn lacks_room(ledger: &Ledger, group: GroupId) -> bool {
+    let spec = ledger.tables().job(group.task).and_then(|job| job.group());
+    spec.is_some_and(|spec| ledger.tables().groups().layout(group, spec).contains(&None))
+}
+
 impl Planner {
     /// The group is new, or a round of it has ended.
     pub fn consider(&mut self, now: Time, ledger: &Ledger, group: GroupId) {
@@ -60,6 +69,8 @@ impl Planner {
             self.waiting.insert(group);
             // After a refusal the same stale reports would lead to the same choice.
             if tables.groups().has_tried(group) { self.look_later(now) } else { self.hurry(now) }
+        } else if !lacks_room(ledger, group) {
+            self.prospects.handle_whole(group);
         }
     }
 
@@ -89,6 +100,7 @@ impl Planner {
                 Some(Displaced { group, spec: spec.clone(), layout: groups.layout(group, spec) })
             });
             self.displaced.clear();
+            self.prospects.ask(cx, ledger.shard, |group| lacks_room(ledger, group));
             surveys.start(cx, ledger.shard, None, self.first_stuck, own.take(MAX_DISPLACED).collect());
         }
     }
@@ -105,6 +117,10 @@ impl Planner {
         self.displaced.extend(displaced.into_iter().map(|it| (it.group, it)));
     }
 
+    pub fn handle_prospects(&mut self, prospects: Vec<Prospect>) {
+        self.prospects.handle_answer(prospects);
+    }
+
     pub fn handle_survey(&mut self, cx: &mut Context, ledger: &mut Ledger, free: &Map<NodeId, Resources>) {
         let (mut rooms, empty) = (rooms(cx, free), rooms(cx, &Map::default()));
         let mut broken = BTreeMap::new();
@@ -117,14 +133,18 @@ impl Planner {
             if !was_whole {
                 // Room that another shard's displaced group is about to take is left to it. If that would not be enough
                 // for it, it holds nobody up.
-                for Displaced { spec, layout, .. } in std::mem::take(&mut self.displaced).into_values() {
-                    arrange(&spec, &layout, &mut rooms);
+                for displaced in std::mem::take(&mut self.displaced).into_values() {
+                    match arrange(&displaced.spec, &displaced.layout, &mut rooms) {
+                        Some(nodes) => self.prospects.note_planned(&displaced.spec, &nodes),
+                        None => self.prospects.leave_room(cx, &displaced),
+                    }
                 }
             }
             let spec = ledger.tables().job(group.task).and_then(|job| job.group());
             let Some(spec) = spec.filter(|spec| groups.needs_round(group, spec)) else { continue };
             let layout = groups.layout(group, spec);
-            if let Some(nodes) = arrange(spec, &layout, &mut rooms) {
+            let in_free_room = arrange(spec, &layout, &mut rooms).inspect(|it| self.prospects.note_planned(spec, it));
+            if let Some(nodes) = in_free_room.or_else(|| self.prospects.arrange(cx, group, spec, &layout)) {
                 ledger.commit(cx, Record::Group(group, Decision::Try(nodes)));
                 continue;
             }

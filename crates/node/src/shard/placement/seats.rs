@@ -61,10 +61,15 @@ impl Seats {
             local.release(seats(group, &gone), gone.stage == Stage::Open);
         }
         let is_willing = is_welcome && ledger.shard.home() == cx.me() && cx.view.working(cx.me()).is_some();
+        let mut is_saving = false;
         for (round, due) in due {
             match (held.get(&round).map(|held| held.stage), due.stage) {
                 (None, _) if is_willing && local.reserve(seats(group, &due)) => {
                     ledger.commit(cx, Record::Group(group, Decision::Grant(round)));
+                }
+                (None, _) if is_willing && local.save_for_group(group, due.bundles.iter().map(|(_, it)| it)) => {
+                    is_saving = true;
+                    continue;
                 }
                 (None, _) => {
                     ledger.commit(cx, Record::Group(group, Decision::Refuse(round)));
@@ -74,6 +79,9 @@ impl Seats {
                 (Some(_), _) => {}
             }
             held.insert(round, due);
+        }
+        if !is_saving {
+            local.stop_saving_for(group);
         }
         if !held.is_empty() {
             self.held.insert(group, held);

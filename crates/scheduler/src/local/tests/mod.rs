@@ -1,10 +1,20 @@
-use upwell_protocol::{CallerId, Epoch, NodeId, Parcel, ShardId};
+mod turns;
 
+use upwell_protocol::{Epoch, NodeId, Parcel, ShardId};
+
+use super::order::MAX_UNSTAFFED;
 use super::queue::STALL;
 use super::*;
+use crate::OVERDUE;
+
+const PROGRAM: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
+
+fn arrival(job: TaskId, shape: Shape, depth: u16, takes: Duration) -> Arrival {
+    Arrival { job, program: PROGRAM, shape, function: Function::default(), depth, run_time: takes.into() }
+}
 
 fn job(position: u64) -> TaskId {
-    TaskId { caller: CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, position }
+    TaskId { caller: PROGRAM, position }
 }
 
 fn want(shape: &Shape, may_queue: bool) -> Want {
@@ -19,66 +29,71 @@ fn one_cpu(class: Class) -> Shape {
 fn the_deepest_job_runs_here_and_the_shallowest_is_passed_on() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     for depth in [1, 0, 2] {
-        local.push(Time(0), job(depth.into()), shape.clone(), depth, Mobility::Free, LEAST_MOVE_TIME);
+        local.push(Time(0), arrival(job(depth.into()), shape.clone(), depth, LEAST_MOVE_TIME), Mobility::Free);
     }
-    assert_eq!(local.start(Time(0)).unwrap().0, job(2));
+    assert_eq!(local.start(Time(0)).unwrap(), job(2));
     assert_eq!(local.start(Time(0)), None);
     assert_eq!(local.surplus(Time(0)).count(), 0);
-    assert_eq!(local.surplus(Time(0) + LEAST_MOVE_TIME).next().unwrap().count, 2);
-    assert_eq!(local.surrender(Time(0), &want(&shape, true)), Some(job(0)));
+    assert_eq!(local.surplus(Time(0) + LEAST_MOVE_TIME).next().unwrap().want.count, 2);
+    assert_eq!(local.surrender(Time(0), &want(&shape, true), PROGRAM), Some(job(0)));
 }
 
 #[test]
 fn a_task_that_needs_no_cpu_waits_while_many_jobs_lack_a_worker() {
     let mut local = Local::new(Resources::cpus(1));
     let shape = Shape { resources: Resources::cpus(0), ..one_cpu(Class::Task) };
-    local.push(Time(0), job(0), shape, 0, Mobility::Free, LEAST_MOVE_TIME);
+    local.push(Time(0), arrival(job(0), shape, 0, LEAST_MOVE_TIME), Mobility::Free);
     local.set_unstaffed(MAX_UNSTAFFED);
     assert_eq!(local.start(Time(0)), None);
     local.set_unstaffed(MAX_UNSTAFFED - 1);
-    assert_eq!(local.start(Time(0)).unwrap().0, job(0));
+    assert_eq!(local.start(Time(0)).unwrap(), job(0));
 }
 
 #[test]
 fn a_shallow_job_is_not_starved_by_deep_ones() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    local.push(Time(0), job(0), shape.clone(), 0, Mobility::Free, LEAST_MOVE_TIME);
-    local.push(Time(0) + STARVATION, job(1), shape, 1, Mobility::Pinned, LEAST_MOVE_TIME);
-    assert_eq!(local.start(Time(0) + STARVATION).unwrap().0, job(0));
+    local.push(Time(0), arrival(job(0), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Free);
+    local.push(Time(0) + OVERDUE, arrival(job(1), shape, 1, LEAST_MOVE_TIME), Mobility::Pinned);
+    assert_eq!(local.start(Time(0) + OVERDUE).unwrap(), job(0));
 }
 
 #[test]
 fn displaced_actors_start_on_a_full_node_and_leave_tasks_a_core() {
     let mut local = Local::new(Resources::cpus(2));
     for position in 0..3 {
-        local.push(Time(0), job(position), one_cpu(Class::DisplacedActor), 0, Mobility::Settled, LEAST_MOVE_TIME);
+        local.push(
+            Time(0),
+            arrival(job(position), one_cpu(Class::DisplacedActor), 0, LEAST_MOVE_TIME),
+            Mobility::Settled,
+        );
     }
-    local.push(Time(0), job(3), one_cpu(Class::Task), 0, Mobility::Free, LEAST_MOVE_TIME);
+    local.push(Time(0), arrival(job(3), one_cpu(Class::Task), 0, LEAST_MOVE_TIME), Mobility::Free);
     assert_eq!(std::iter::from_fn(|| local.start(Time(0))).count(), 4);
 }
 
 #[test]
 fn a_reluctant_job_leaves_only_after_a_long_wait() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    local.push(Time(0), job(0), shape.clone(), 0, Mobility::Reluctant, LEAST_MOVE_TIME);
-    assert_eq!(local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, false)), None);
-    assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, true)), None);
-    assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, false)), Some(job(0)));
+    local.push(Time(0), arrival(job(0), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Reluctant);
+    assert_eq!(local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, false), PROGRAM), None);
+    assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, true), PROGRAM), None);
+    assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, false), PROGRAM), Some(job(0)));
 }
 
 #[test]
 fn another_nodes_overflow_goes_on_only_to_an_idle_core() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    local.push_visitor(Time(0), job(0), shape.clone(), 0, LEAST_MOVE_TIME);
-    assert!(!local.surplus(Time(0) + LEAST_MOVE_TIME).next().unwrap().may_queue);
-    assert_eq!(local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, true)), None);
+    local.push_visitor(Time(0), arrival(job(0), shape.clone(), 0, LEAST_MOVE_TIME));
+    assert!(!local.surplus(Time(0) + LEAST_MOVE_TIME).next().unwrap().want.may_queue);
+    assert_eq!(local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, true), PROGRAM), None);
 }
 
 #[test]
 fn trifles_leave_only_if_their_queue_stalls() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    (0..2)
-        .for_each(|position| local.push(Time(0), job(position), shape.clone(), 0, Mobility::Free, BULK_MOVE_WORK / 10));
+    (0..2).for_each(|position| {
+        local.push(Time(0), arrival(job(position), shape.clone(), 0, BULK_MOVE_WORK / 10), Mobility::Free)
+    });
     local.start(Time(0) + 2 * LEAST_MOVE_TIME);
     assert_eq!(local.surplus_at(), Some(Time(0) + 2 * LEAST_MOVE_TIME + STALL));
 }
@@ -87,8 +102,11 @@ fn trifles_leave_only_if_their_queue_stalls() {
 fn where_saves_are_slow_only_the_brief_jobs_that_would_wait_longer_than_a_move_leave() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     local.set_save_time(4 * LEAST_MOVE_TIME);
-    (0..20).for_each(|at| local.push(Time(0), job(at), shape.clone(), 0, Mobility::Free, LEAST_MOVE_TIME / 2));
-    assert_eq!(std::iter::from_fn(|| local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, true))).count(), 9);
+    (0..20).for_each(|at| local.push(Time(0), arrival(job(at), shape.clone(), 0, LEAST_MOVE_TIME / 2), Mobility::Free));
+    assert_eq!(
+        std::iter::from_fn(|| local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, true), PROGRAM)).count(),
+        9
+    );
     assert_eq!(local.surplus_at(), Some(Time(0) + 12 * LEAST_MOVE_TIME));
 }
 
@@ -97,7 +115,7 @@ fn a_job_of_milliseconds_waits_for_a_core_here_if_a_move_would_take_longer() {
     let leaves_after = |save_ms| {
         let mut local = Local::new(Resources::cpus(1));
         local.set_save_time(Duration::from_millis(save_ms));
-        local.push(Time(0), job(0), one_cpu(Class::Task), 0, Mobility::Free, Duration::from_millis(2));
+        local.push(Time(0), arrival(job(0), one_cpu(Class::Task), 0, Duration::from_millis(2)), Mobility::Free);
         local.surplus_at().unwrap() - Time(0)
     };
     assert_eq!([1, 3].map(leaves_after), [LEAST_MOVE_TIME, Duration::from_millis(9)]);
@@ -106,10 +124,10 @@ fn a_job_of_milliseconds_waits_for_a_core_here_if_a_move_would_take_longer() {
 #[test]
 fn a_settled_job_leaves_only_if_actors_hold_its_cores() {
     let mut local = Local::new(Resources::cpus(1));
-    local.push(Time(0), job(0), one_cpu(Class::Task), 0, Mobility::Settled, LEAST_MOVE_TIME);
+    local.push(Time(0), arrival(job(0), one_cpu(Class::Task), 0, LEAST_MOVE_TIME), Mobility::Settled);
     assert_eq!(local.surplus_at(), None);
-    local.push(Time(0), job(1), one_cpu(Class::Actor), 0, Mobility::Settled, LEAST_MOVE_TIME);
-    assert_eq!(local.start(Time(0)).unwrap().0, job(1));
+    local.push(Time(0), arrival(job(1), one_cpu(Class::Actor), 0, LEAST_MOVE_TIME), Mobility::Settled);
+    assert_eq!(local.start(Time(0)).unwrap(), job(1));
     assert_eq!(local.surplus_at(), Some(Time(0)));
 }
 
@@ -136,7 +154,7 @@ impl Hot {
         while hot.now < Time(0) + length {
             hot.make(12);
             hot.wait(Duration::from_millis(10));
-            while let Some(task) = hot.local.surrender(hot.now + RELUCTANCE, &want) {
+            while let Some(task) = hot.local.surrender(hot.now + RELUCTANCE, &want, PROGRAM) {
                 hot.local.note_credit_spent(hot.now, task, HELPER, UNIT, &want);
                 hot.local.handle_result(hot.now, task);
             }
@@ -150,7 +168,7 @@ impl Hot {
 
     fn make(&mut self, count: u64) {
         for position in self.made..self.made + count {
-            self.local.push(self.now, job(position), one_cpu(Class::Task), 0, Mobility::Free, BRIEF_TASK);
+            self.local.push(self.now, arrival(job(position), one_cpu(Class::Task), 0, BRIEF_TASK), Mobility::Free);
         }
         self.made += count;
     }
@@ -175,7 +193,7 @@ fn a_helper_that_passes_on_more_than_its_window_in_one_turn_is_left_with_none() 
     tasks.into_iter().for_each(|task| hot.local.note_credit_spent(hot.now, task, HELPER, UNIT, &want));
     hot.make(24);
     tasks.into_iter().for_each(|task| hot.local.handle_passed_on(task));
-    assert_eq!(hot.local.surplus(hot.now + RELUCTANCE).next().unwrap().count, 24);
+    assert_eq!(hot.local.surplus(hot.now + RELUCTANCE).next().unwrap().want.count, 24);
 }
 
 #[test]
@@ -212,7 +230,7 @@ fn a_node_that_has_helpers_asks_for_one_more_at_a_time_unless_it_is_flooded() {
     let asked_for = |tasks| {
         let mut hot = Hot::flowing();
         hot.make(tasks);
-        hot.local.surplus(hot.now + Duration::from_millis(20)).map(|want| want.count).sum::<u32>()
+        hot.local.surplus(hot.now + Duration::from_millis(20)).map(|it| it.want.count).sum::<u32>()
     };
     assert_eq!(asked_for(40), 12);
     assert!(asked_for(10_000) >= 9_500);
@@ -222,33 +240,34 @@ fn a_node_that_has_helpers_asks_for_one_more_at_a_time_unless_it_is_flooded() {
 fn visitors_do_not_hold_up_the_flow_and_give_way_only_for_a_moment() {
     let mut hot = Hot::flowing();
     let visitor = TaskId { caller: CallerId { shard: ShardId(7), ..job(0).caller }, position: 0 };
-    hot.local.push_visitor(hot.now, visitor, one_cpu(Class::Task), 0, BRIEF_TASK);
+    hot.local.push_visitor(hot.now, arrival(visitor, one_cpu(Class::Task), 0, BRIEF_TASK));
     assert_ne!(hot.overflow(), []);
-    hot.local.stop(job(0), &one_cpu(Class::Task));
-    assert_eq!(hot.local.start(hot.now).unwrap().0, visitor);
+    hot.local.stop(job(0));
+    assert_eq!(hot.local.start(hot.now).unwrap(), visitor);
 }
 
 #[test]
 fn a_nodes_own_brief_tasks_go_ahead_of_a_parcel() {
     let mut local = Local::new(Resources::cpus(1));
     local.set_save_time(Duration::from_millis(2));
-    local.push_visitor(Time(0), job(0), one_cpu(Class::Task), 0, BRIEF_TASK);
-    local.push(Time(0), job(1), one_cpu(Class::Task), 0, Mobility::Free, BRIEF_TASK);
-    assert_eq!(local.start(Time(0)).unwrap().0, job(1));
+    local.push_visitor(Time(0), arrival(job(0), one_cpu(Class::Task), 0, BRIEF_TASK));
+    local.push(Time(0), arrival(job(1), one_cpu(Class::Task), 0, BRIEF_TASK), Mobility::Free);
+    assert_eq!(local.start(Time(0)).unwrap(), job(1));
 }
 
 /// Starts all that can start, and has each block at once.
 fn start_and_block(local: &mut Local, now: Time, depth: u16) -> usize {
-    std::iter::from_fn(|| local.start(now).map(|(_, taken)| local.block(&taken, depth))).count()
+    std::iter::from_fn(|| local.start(now).map(|job| local.block(job, depth))).count()
 }
 
 #[test]
 fn a_crowd_of_blocked_tasks_holds_back_its_like_but_not_its_children() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    (0..10_000).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    (0..10_000)
+        .for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
     assert!((2..100).contains(&start_and_block(&mut local, Time(0), 0)));
-    local.push(Time(0), job(10_000), shape, 1, Mobility::Pinned, LEAST_MOVE_TIME);
-    assert_eq!(local.start(Time(0)).unwrap().0, job(10_000));
+    local.push(Time(0), arrival(job(10_000), shape, 1, LEAST_MOVE_TIME), Mobility::Pinned);
+    assert_eq!(local.start(Time(0)).unwrap(), job(10_000));
 }
 
 #[test]
@@ -256,11 +275,12 @@ fn nested_tasks_that_need_no_cpu_start_a_few_at_a_time() {
     let mut local = Local::new(Resources::cpus(1));
     let shape = Shape { resources: Resources::default(), ..one_cpu(Class::Task) };
     let count_starts = |local: &mut Local, now| std::iter::from_fn(|| local.start(now)).count();
-    (0..100).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    (0..100).for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
     assert_eq!(count_starts(&mut local, Time(0)), 100);
-    (100..200).for_each(|it| local.push(Time(0), job(it), shape.clone(), 2, Mobility::Pinned, LEAST_MOVE_TIME));
+    (100..200)
+        .for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 2, LEAST_MOVE_TIME), Mobility::Pinned));
     assert_eq!(count_starts(&mut local, Time(0)), 3);
-    local.block(&shape, 2);
+    local.block(job(100), 2);
     assert_eq!(count_starts(&mut local, Time(0)), 1);
     let later = local.deadline().unwrap();
     assert_eq!(count_starts(&mut local, later), 3, "those that run may be waiting for the rest");
@@ -269,7 +289,7 @@ fn nested_tasks_that_need_no_cpu_start_a_few_at_a_time() {
 #[test]
 fn tasks_that_all_wait_for_each_other_all_start_in_the_end() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    (0..1000).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    (0..1000).for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
     let (mut started, mut now) = (start_and_block(&mut local, Time(0), 0), Time(0));
     while let Some(at) = local.deadline() {
         now = at;
@@ -282,14 +302,16 @@ fn tasks_that_all_wait_for_each_other_all_start_in_the_end() {
 #[test]
 fn a_crowd_of_long_tasks_whose_calls_are_being_answered_grows_slowly() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    (0..10_000).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    (0..10_000)
+        .for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
     let mut callers = std::collections::VecDeque::new();
     for now in (0..6000).map(|call| Time(0) + Duration::from_millis(10) * call) {
-        while local.start(now).is_some() {
-            callers.push_back(local.block(&shape, 0));
+        while let Some(job) = local.start(now) {
+            callers.push_back((job, local.block(job, 0)));
         }
-        local.unblock(&shape, callers.pop_front().unwrap());
-        callers.push_back(local.block(&shape, 0));
+        let (job, spell) = callers.pop_front().unwrap();
+        local.unblock(job, spell);
+        callers.push_back((job, local.block(job, 0)));
     }
     assert!((100..300).contains(&callers.len()), "{} after a minute", callers.len());
 }
@@ -297,10 +319,10 @@ fn a_crowd_of_long_tasks_whose_calls_are_being_answered_grows_slowly() {
 #[test]
 fn a_polling_task_lets_its_child_start_on_an_overcommitted_node_but_not_its_like() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    (0..3).for_each(|it| local.push(Time(0), job(it), shape.clone(), 0, Mobility::Pinned, LEAST_MOVE_TIME));
+    (0..3).for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
     assert!(local.start(Time(0)).is_some());
-    assert_eq!(local.start_on_loan(Time(0), &shape, 0).unwrap().0, job(1));
-    assert_eq!(local.start_on_loan(Time(0), &shape, 0), None);
-    local.push(Time(0), job(3), shape.clone(), 1, Mobility::Pinned, LEAST_MOVE_TIME);
-    assert_eq!(local.start_on_loan(Time(0), &shape, 0).unwrap().0, job(3));
+    assert_eq!(local.start_on_loan(Time(0), job(0), 0).unwrap(), job(1));
+    assert_eq!(local.start_on_loan(Time(0), job(0), 0), None);
+    local.push(Time(0), arrival(job(3), shape.clone(), 1, LEAST_MOVE_TIME), Mobility::Pinned);
+    assert_eq!(local.start_on_loan(Time(0), job(0), 0).unwrap(), job(3));
 }

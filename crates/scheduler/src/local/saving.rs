@@ -1,0 +1,178 @@
+//! Saves up resources for a job or a placement group that smaller jobs keep going before.
+//!
+//! Nobody knows how long a job will run, and some never end. To save up behind one of those would idle the node for
+//! nothing. So the node first *watches*, until enough of the jobs that were running have ended. That shows that the room
+//! comes free, and about how soon. Only then does it *save*, and for a limited time. See `journal/who-runs-next.md`.
+
+use upwell_protocol::{Class, Duration, GroupId, Resources, Shape, TaskId, Time};
+
+use super::order::Rank;
+use super::{Key, Local};
+use crate::OVERDUE;
+
+const LOOK_GAP: Duration = Duration::from_millis(5);
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE_PER_WATCH: u32 = 4;
+/// Once it has saved for this long, jobs may *backfill* the idle room, for as long as each program's end quickly.
+pub(super) const BACKFILL_AFTER: Duration = Duration::from_secs(1);
+/// That is within this part of the time for which it will save...
+const BACKFILLS_PER_PATIENCE: u32 = 16;
+/// ...and within this.
+const LONGEST_BACKFILL: Duration = Duration::from_secs(10);
+
+/// For how long to save up room that took this long to change hands.
+pub fn patience_after(watched: Duration) -> Duration {
+    (watched * PATIENCE_PER_WATCH).max(LEAST_PATIENCE)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Claimant {
+    Group(GroupId),
+    Queue(Key),
+}
+
+pub(super) struct Claim {
+    /// For a group, nothing until its bundles have been asked for.
+    needs: Resources,
+    /// When the watch or the saving began.
+    since: Time,
+    /// `None` during a watch.
+    saves_until: Option<Time>,
+}
+
+/// Room that is kept from the jobs that rank behind.
+pub(super) struct Saving<'a> {
+    /// `None`, which is ahead of all, for a group.
+    pub rank: Option<(Rank, &'a Key)>,
+    needs: &'a Resources,
+    /// There may be enough GPUs in all, but in pieces.
+    lacks_devices: bool,
+    /// When a job should end that is let in now.
+    pub backfills_until: Option<Time>,
+}
+
+impl Saving<'_> {
+    /// Whether the job would take some of it.
+    pub fn is_against(&self, shape: &Shape, free: &Resources) -> bool {
+        let is_short = |taken: i64, kept: i64, free: i64| taken > 0 && kept > 0 && taken.saturating_add(kept) > free;
+        let amount = |of: &Resources, name| of.other.get(name).copied().unwrap_or(0);
+        let mut other = shape.resources.other.iter();
+        let group = |shape: &Shape| shape.terms.seat.map(|seat| seat.group);
+        is_short(shape.resources.cpu, self.needs.cpu, free.cpu)
+            || other.any(|(name, taken)| is_short(*taken, amount(self.needs, name), amount(free, name)))
+            || (self.lacks_devices && shape.gpus() > 0 && group(shape) == self.rank.and_then(|(_, key)| group(&key.0)))
+    }
+}
+
+impl Local {
+    /// The queue's first job did not fit, and one that ranks behind it has started.
+    pub(super) fn note_overtaken(&mut self, now: Time, key: Key) {
+        let cpu = if key.0.class == Class::DisplacedActor { 0 } else { key.0.resources.cpu };
+        let needs = Resources { cpu, other: key.0.resources.other.clone() };
+        self.queues.get_mut(&key).expect("it was overtaken").has_claim = true;
+        self.claims.insert(Claimant::Queue(key), Claim { needs, since: now, saves_until: None });
+    }
+
+    /// A watch goes on, since the job may only have followed another of its queue, which is due more room than that.
+    pub(super) fn note_served(&mut self, key: &Key) {
+        let is_met = |claimant: &Claimant, claim: &mut Claim| {
+            claim.saves_until.is_some() && matches!(claimant, Claimant::Queue(it) if it == key)
+        };
+        if self.claims.extract_if(.., is_met).next().is_some() {
+            self.queues.get_mut(key).expect("a claim ends with its queue").has_claim = false;
+        }
+    }
+
+    /// The group's owner has done the watching, and is about to ask for bundles.
+    pub fn expect_group(&mut self, now: Time, group: GroupId, patience: Duration) {
+        let claim = Claim { needs: Resources::default(), since: now, saves_until: Some(now + patience) };
+        self.claims.entry(Claimant::Group(group)).or_insert(claim);
+        self.shares.forget_backfills(now);
+    }
+
+    /// Returns whether the node will save up for these bundles, which do not fit now.
+    pub fn save_for_group<'a>(&mut self, group: GroupId, bundles: impl Iterator<Item = &'a Resources>) -> bool {
+        let mut needs = Resources::default();
+        bundles.for_each(|bundle| needs.add(bundle));
+        let claim = self.claims.get_mut(&Claimant::Group(group)).filter(|_| self.load.capacity.covers(&needs));
+        claim.map(|claim| claim.needs = needs).is_some()
+    }
+
+    /// The bundles that the node was saving up for have been reserved, or are no longer wanted.
+    pub fn stop_saving_for(&mut self, group: GroupId) {
+        let claimant = Claimant::Group(group);
+        if self.claims.get(&claimant).is_some_and(|claim| claim.needs != Resources::default()) {
+            self.claims.remove(&claimant);
+        }
+    }
+
+    /// Call before jobs are started. Returns the groups that can now be given an answer, either way.
+    pub fn poll_claims(&mut self, now: Time, is_gone: impl Fn(TaskId) -> bool) -> Vec<GroupId> {
+        if self.claims.is_empty() {
+            return Vec::new();
+        }
+        if now >= self.look_at || self.saving_ends_at().is_some_and(|until| until <= now) {
+            self.look_at = now + LOOK_GAP;
+            let queues = self.claims.keys().filter(|claimant| matches!(claimant, Claimant::Queue(_)));
+            Vec::from_iter(queues.cloned()).iter().for_each(|claimant| self.review(now, claimant, &is_gone));
+        }
+        let (load, mut settled) = (&self.load, Vec::new());
+        self.claims.retain(|claimant, Claim { needs, saves_until, .. }| {
+            let Claimant::Group(group) = claimant else { return true };
+            let fits = load.free.covers(needs) && self.gpus.has_room_for(None, needs.gpus());
+            let is_over = *saves_until <= Some(now) || !load.capacity.covers(needs);
+            let is_settled = is_over || (fits && *needs != Resources::default());
+            settled.extend(is_settled.then_some(*group));
+            !is_settled
+        });
+        settled
+    }
+
+    fn review(&mut self, now: Time, claimant: &Claimant, is_gone: impl Fn(TaskId) -> bool) {
+        let Claimant::Queue(key) = claimant else { return };
+        // A job that was cancelled stays queued until its turn, and is not worth saving up for.
+        while self.pop_with(key, |queue| queue.pop_if(&is_gone)).is_some() {}
+        let Some(&Claim { ref needs, since, saves_until }) = self.claims.get(claimant) else { return };
+        let next = match saves_until {
+            // What is in the way was running when the saving began, so the next watch is longer than that was.
+            Some(until) if until <= now => (since, None),
+            None if now - since >= OVERDUE && self.is_free_but_for_jobs_after(since, needs) => {
+                self.shares.forget_backfills(now);
+                (now, Some(now + patience_after(now - since)))
+            }
+            _ => return,
+        };
+        self.claims.entry(claimant.clone()).and_modify(|claim| (claim.since, claim.saves_until) = next);
+    }
+
+    fn is_free_but_for_jobs_after(&self, then: Time, needs: &Resources) -> bool {
+        let (mut lacking, young) = (needs.clone(), self.shares.taken_after(then));
+        lacking.other.iter_mut().for_each(|(name, amount)| *amount -= young.other.get(name).unwrap_or(&0));
+        (needs.cpu == 0 || needs.cpu - young.cpu <= self.load.free.cpu) && self.load.free.covers_other(&lacking)
+    }
+
+    pub(super) fn saving_ends_at(&self) -> Option<Time> {
+        self.claims.values().filter_map(|claim| claim.saves_until).min()
+    }
+
+    pub(super) fn savings(&self, now: Time, rank: impl Fn(&Key) -> Rank) -> Vec<Saving<'_>> {
+        let mut savings = Vec::new();
+        for (claimant, Claim { needs, since, saves_until }) in &self.claims {
+            let Some(until) = saves_until else { continue };
+            let (key, seat, gpus) = match claimant {
+                Claimant::Group(_) => (None, None, needs.gpus()),
+                Claimant::Queue(key) => (Some(key), key.0.terms.seat, key.0.gpus()),
+            };
+            let brief = ((*until - *since) / BACKFILLS_PER_PATIENCE).min(LONGEST_BACKFILL);
+            let lately = Time(0) + (now - Time(0)).saturating_sub(brief);
+            let is_far_off = now - *since >= BACKFILL_AFTER && !self.is_free_but_for_jobs_after(lately, needs);
+            savings.push(Saving {
+                rank: key.map(|key| (rank(key), key)),
+                needs,
+                lacks_devices: !self.gpus.has_room_for(seat, gpus),
+                backfills_until: is_far_off.then_some(now + brief),
+            });
+        }
+        savings
+    }
+}

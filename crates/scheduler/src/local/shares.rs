@@ -1,0 +1,161 @@
+//! What each started job has taken of the node, and what that comes to for each program.
+
+use std::collections::BTreeMap;
+
+use upwell_protocol::{CallerId, Class, Duration, Map, Resources, Shape, TaskId, Time};
+
+/// For how long an idle program is remembered, and how its backfills went.
+const MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Shares {
+    grants: Map<TaskId, Grant>,
+    programs: BTreeMap<CallerId, Share>,
+    starts: u64,
+    backfills_forgotten_at: Time,
+}
+
+pub(super) struct Grant {
+    pub taken: Shape,
+    pub program: CallerId,
+    pub since: Time,
+    /// Its CPU is lent out.
+    pub is_lent: bool,
+    /// It was let into room that is being saved up, in the hope that it would end by then.
+    pub backfills_until: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct Share {
+    /// By its tasks. Its actors do not count, since they cannot give anything back.
+    pub held: Resources,
+    pub blocked: u32,
+    /// When it last started a job, and how many all programs had started then.
+    pub served: (Time, u64),
+    /// Its backfills, less two for each that ended in time.
+    backfill_debt: i64,
+    has_overstayed: bool,
+}
+
+impl Grant {
+    /// What it lends out while it is blocked.
+    pub fn cpu(&self) -> Resources {
+        let Shape { terms, resources, .. } = &self.taken;
+        let names = terms.seat.iter().flat_map(|seat| seat.names("CPU"));
+        let mut cpu = Resources { cpu: resources.cpu, ..Resources::default() };
+        cpu.other.extend(names.filter_map(|name| resources.other.get(&name).map(|amount| (name, *amount))));
+        cpu
+    }
+
+    fn add_to(&self, total: &mut Resources) {
+        total.add(&self.taken.resources);
+        if self.is_lent {
+            total.subtract(&self.cpu());
+        }
+    }
+}
+
+impl Shares {
+    pub fn grant(&self, job: TaskId) -> Option<&Grant> {
+        self.grants.get(&job)
+    }
+
+    pub fn of(&self, program: CallerId) -> Option<&Share> {
+        self.programs.get(&program)
+    }
+
+    pub fn of_mut(&mut self, program: CallerId) -> &mut Share {
+        self.programs.entry(program).or_default()
+    }
+
+    pub fn insert(&mut self, job: TaskId, grant: Grant) {
+        if !self.programs.contains_key(&grant.program) {
+            let is_idle = |share: &Share| share.blocked == 0 && share.held == Resources::default();
+            self.programs.retain(|_, share| grant.since - share.served.0 < MEMORY || !is_idle(share));
+        }
+        self.starts += 1;
+        let share = self.programs.entry(grant.program).or_default();
+        share.served = (grant.since, self.starts);
+        share.backfill_debt += i64::from(grant.backfills_until.is_some());
+        if grant.taken.class == Class::Task {
+            share.held.add(&grant.taken.resources);
+        }
+        self.grants.insert(job, grant);
+    }
+
+    pub fn remove(&mut self, job: TaskId) -> Option<Shape> {
+        let Grant { taken, program, .. } = self.grants.remove(&job)?;
+        if taken.class == Class::Task {
+            let held = &mut self.of_mut(program).held;
+            held.subtract(&taken.resources);
+            held.drop_zeros(&taken.resources);
+        }
+        Some(taken)
+    }
+
+    pub fn pass_on(&mut self, task: TaskId, next: TaskId) {
+        let grant = self.grants.remove(&task).expect("a running task has started");
+        self.grants.insert(next, grant);
+    }
+
+    /// Returns the CPU that the task lends out, or takes back.
+    pub fn set_lent(&mut self, task: TaskId, is_lent: bool) -> (&Grant, Resources) {
+        let grant = self.grants.get_mut(&task).expect("a running task has started");
+        let (share, cpu) = (self.programs.entry(grant.program).or_default(), grant.cpu());
+        grant.is_lent = is_lent;
+        if is_lent {
+            share.held.subtract(&cpu);
+            share.blocked += 1;
+        } else {
+            share.held.add(&cpu);
+            share.blocked -= 1;
+        }
+        (grant, cpu)
+    }
+
+    pub fn note_finished(&mut self, now: Time, task: TaskId) {
+        if let Some(&Grant { program, backfills_until: Some(until), .. }) = self.grants.get(&task) {
+            let share = self.of_mut(program);
+            share.backfill_debt -= 2;
+            share.has_overstayed |= until < now;
+        }
+    }
+
+    /// One job at first, and more as those end in time. None once one has not.
+    pub fn may_backfill(&self, now: Time, program: CallerId) -> bool {
+        let overstays = |grant: &Grant| grant.program == program && grant.backfills_until.is_some_and(|it| it < now);
+        self.of(program).is_none_or(|share| share.backfill_debt <= 0 && !share.has_overstayed)
+            && !self.grants.values().any(overstays)
+    }
+
+    /// Call when a saving begins.
+    pub fn forget_backfills(&mut self, now: Time) {
+        if now - self.backfills_forgotten_at >= MEMORY {
+            self.backfills_forgotten_at = now;
+            self.grants.values_mut().for_each(|grant| grant.backfills_until = None);
+            self.programs.values_mut().for_each(|share| (share.backfill_debt, share.has_overstayed) = (0, false));
+        }
+    }
+
+    /// What the jobs hold that have started after then.
+    pub fn taken_after(&self, then: Time) -> Resources {
+        let mut total = Resources::default();
+        self.grants.values().filter(|grant| grant.since > then).for_each(|grant| grant.add_to(&mut total));
+        total
+    }
+
+    /// What the tasks outside placement groups hold that have run for at least so long, by their ages. Those within a factor of
+    /// two count as the oldest of them.
+    pub fn lasting(&self, now: Time, at_least: Duration) -> Vec<(Duration, Resources)> {
+        let mut by_age = BTreeMap::<u32, (Duration, Resources)>::new();
+        for grant in self.grants.values() {
+            let age = now - grant.since;
+            if grant.taken.class == Class::Task && age >= at_least && grant.taken.terms.seat.is_none() {
+                let (oldest, total) = by_age.entry(age.as_micros().ilog2()).or_default();
+                *oldest = age.max(*oldest);
+                grant.add_to(total);
+            }
+        }
+        by_age.into_values().filter(|(_, total)| *total != Resources::default()).collect()
+    }
+}
