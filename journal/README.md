@@ -31,7 +31,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [deltas of one](cuts.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
 
-**Scheduling.** [When a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
+**Scheduling.** [Who runs next](who-runs-next.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
 
 **Speed.** [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and
@@ -251,13 +251,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [M6](bugs/M6-oversized-arguments.md): a task whose arguments do not fit is retried for ever. **Still open, in whole or in part.**
 - [M7](bugs/M7-get-beyond-the-store.md): a `get` of more than the store holds is quadratic. **Still open, in whole or in part.**
 - [M8](bugs/M8-fit-alone.md): tasks that each fit in memory kill one another. **Still open, in whole or in part.**
-- [M9](bugs/M9-producers-first.md): all producers run before any consumer. **Still open, in whole or in part.**
-- [M10](bugs/M10-wide-task.md): a wide task starves. **Still open, in whole or in part.**
+- [M9](bugs/M9-producers-first.md): all producers run before any consumer.
+- [M10](bugs/M10-wide-task.md): a wide task starves.
 - [M11](bugs/M11-no-descriptors.md): a node without descriptors tells no script. **Still open, in whole or in part.**
 - [M12](bugs/M12-one-thread.md): reserved cores get one thread. **Still open, in whole or in part.**
 - [M13](bugs/M13-leaking-actor.md): a leaking actor crashes for ever. **Still open, in whole or in part.**
 - [M14](bugs/M14-pinned-actor.md): a pinned actor is waited for without a word. **Still open, in whole or in part.**
-- [M15](bugs/M15-second-program.md): a second program waits for the first. **Still open, in whole or in part.**
+- [M15](bugs/M15-second-program.md): a second program waits for the first.
 - [M16](bugs/M16-process-group.md): a `torch.distributed` group hangs after a death. **Still open, in whole or in part.**
 - [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good.
 - [O1](bugs/O1-script-exit.md): a submitted script ended without Python's exit.

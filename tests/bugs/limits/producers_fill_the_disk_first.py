@@ -1,5 +1,4 @@
-# Bug M9: open.
-# Symptom: "OutOfDiskError"
+# Bug M9: fixed.
 # It takes a minute or so.
 """Each of 200 episodes of 4 MB is scored by a task of its own, and only the scores are kept. No fault. A score that
 becomes ready queues behind all the episodes, so these pile up until the disk of 500 MB is full. A few at a time

@@ -1,5 +1,4 @@
-# Bug M15: open.
-# Symptom: "the second program was served after"
+# Bug M15: fixed.
 """One program has queued 40 s of half-second tasks. A colleague's program then asks for three such tasks and an
 actor, and waits for most of that queue. On Ray it is served in a few seconds. It should be within 12 s, however
 long the other's queue is."""

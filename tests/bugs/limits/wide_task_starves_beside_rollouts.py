@@ -1,5 +1,4 @@
-# Bug M10: open.
-# Symptom: "got GetTimeoutError"
+# Bug M10: fixed.
 """A loop keeps 48 rollouts of about 0.1 s in flight on four cores, and submits one evaluation that asks for two. No
 fault. Each core that comes free goes to a later rollout, so the evaluation does not start until the loop ends. It
 should run while the loop goes on."""
