@@ -905,6 +905,19 @@ class Performer:
         """The listener is called on a thread of its own."""
 
     def is_cancelled(self, step: bytes | None = None) -> bool: ...
+    def note_cancelled(self, step: bytes) -> None:
+        """It counts as that from now on, though the node has not said so."""
+    def is_to_unwind(self, step: bytes) -> bool:
+        """See `protocol::session::Unwind`, for this and the next three."""
+    def may_undo(self, step: bytes) -> bool: ...
+    def is_last_unwinding(self, step: bytes) -> bool: ...
+    def holds_dropped_actors(self, step: bytes) -> bool: ...
+    def is_any_step_behind(self) -> bool:
+        """Whether any that has been taken has yet to repeat an output."""
+    def count_outputs(self, step: bytes) -> int:
+        """The calls and the items that its own thread has made in this session."""
+    def end_reads(self, step: bytes) -> None:
+        """Each `get` and `wait` that it is in raises."""
     def take_saved_items(self, step: bytes) -> list[tuple[int, bytes]]:
         """The place and the fingerprint of each item that earlier attempts yielded, unless they are too many."""
     def act_for(self, step: bytes | None) -> None: ...

@@ -113,7 +113,7 @@ def test_threaded_calls_that_no_replay_could_repeat_are_not_run_again(on_cluster
         assert sorted(get(pair.read.remote())) == sorted(shown)
 
 
-def test_a_call_that_was_doomed_before_a_cut_fails_alone(on_cluster, capfd):
+def test_a_call_that_was_doomed_before_a_cut_fails_alone(on_cluster):
     @remote(max_concurrency=2, max_task_retries=1)
     class Doomed:
         def __init__(self):
@@ -134,10 +134,7 @@ def test_a_call_that_was_doomed_before_a_cut_fails_alone(on_cluster, capfd):
     assert get(first) == 1
     with pytest.raises(RayError):
         get(doomed)
-    count = get(actor.add.remote())
-    if count == 1 and until(lambda: "add waited where it had not before" in capfd.readouterr().err):
-        pytest.xfail("R114 is a known issue: the first add is replayed without the doomed call that it had seen")
-    assert count == 2
+    assert get(actor.add.remote()) == 2
 
 
 def test_lines_that_were_in_a_buffer_at_a_cut_are_written_once(on_cluster, tmp_path):

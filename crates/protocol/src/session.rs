@@ -564,6 +564,18 @@ pub enum Reply {
     /// Precedes the [`Reply::Restore`] of a chain's base, as often as its deltas take. After [`Op::Restored`] the process
     /// goes on with the steps that it had begun, and is sent only the others.
     Deltas(Vec<Value>),
+    /// This call has failed. An exception is to be raised in it once it is back where it was. It may precede the call.
+    Unwind(TaskId, Unwind),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unwind {
+    /// These actors have been let go, so the call is not back until it has dropped their handles.
+    pub dropped: Vec<ObjectId>,
+    /// If they have been dropped before it begins, it is not to begin.
+    pub may_undo: bool,
+    /// Earlier workers could not do it, and no other will try.
+    pub is_last_try: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

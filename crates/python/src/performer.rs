@@ -52,6 +52,38 @@ impl Performer {
         self.client().is_cancelled(step.map(task_of)).or_raise()
     }
 
+    fn note_cancelled(&self, step: StepId) -> PyResult<()> {
+        self.client().note_cancelled(task_of(step)).or_raise()
+    }
+
+    fn is_to_unwind(&self, step: StepId) -> PyResult<bool> {
+        Ok(self.client().unwinding(task_of(step)).or_raise()?.is_some())
+    }
+
+    fn may_undo(&self, step: StepId) -> PyResult<bool> {
+        Ok(self.client().unwinding(task_of(step)).or_raise()?.is_some_and(|it| it.may_undo))
+    }
+
+    fn is_last_unwinding(&self, step: StepId) -> PyResult<bool> {
+        Ok(self.client().unwinding(task_of(step)).or_raise()?.is_some_and(|it| it.is_last_try))
+    }
+
+    fn holds_dropped_actors(&self, step: StepId) -> PyResult<bool> {
+        self.client().holds_dropped_actors(task_of(step)).or_raise()
+    }
+
+    fn is_any_step_behind(&self) -> PyResult<bool> {
+        self.client().is_any_step_behind().or_raise()
+    }
+
+    fn count_outputs(&self, step: StepId) -> PyResult<u64> {
+        self.client().count_outputs(task_of(step)).or_raise()
+    }
+
+    fn end_reads(&self, step: StepId) -> PyResult<()> {
+        self.client().end_reads(task_of(step)).or_raise()
+    }
+
     fn act_for(&self, step: Option<StepId>) {
         self.client().act_for(step.map(task_of));
     }

@@ -53,6 +53,7 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Deltas(_) => self.work.deltas.extend(deliveries),
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => self.handle_cancel(step),
+            Reply::Unwind(step, unwind) => self.handle_unwind(step, unwind),
             Reply::Carrier { value, actors } => self.outputs.push_back(Output::Carrier { value, actors }),
             Reply::OfferDormancy(read) => self.outputs.push_back(Output::OfferDormancy(read)),
         }

@@ -129,6 +129,11 @@ impl Requests {
         }
     }
 
+    pub fn reads_of(&self, step: TaskId) -> Vec<u64> {
+        let is_read = |question: &Question| matches!(question.repeat, Some((Op::Get(_) | Op::Wait { .. }, within, _)) if within == Some(step));
+        self.questions.iter().filter(|(_, it)| is_read(it) && !it.is_detached).map(|(number, _)| *number).collect()
+    }
+
     /// For a question that has just been asked.
     pub fn detach(&mut self, ticket: Ticket) {
         self.questions.entry(ticket.0).and_modify(|question| question.is_detached = true);

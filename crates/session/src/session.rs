@@ -194,6 +194,7 @@ impl<I: RecordedInputs> Session<I> {
 
     /// Inputs enter the log ahead of all that may depend on them, so they need no save of their own.
     fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
+        self.work.count_output(within, op);
         for (step, piece) in self.inputs.take_ahead_of(within, || self.work.branch_of(within), op) {
             self.send_contents(step);
             let inputs = Op::Inputs { piece, is_provisional: false, has_marker: false };

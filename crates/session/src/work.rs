@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use upwell_protocol::session::{BUNDLE_LIFE, Backlog, Branch, Run};
+use upwell_protocol::session::{BUNDLE_LIFE, Backlog, Branch, Op, Run, Unwind};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId, Time};
 
 use crate::{Context, Delivery};
@@ -56,6 +56,8 @@ pub struct Step {
     pub implied: bool,
     pub unhurried: bool,
     pub began: Time,
+    /// The calls and the items that its own thread has made.
+    pub outputs: u64,
     /// The one that the node takes its next request to come from.
     branch: Branch,
 }
@@ -95,6 +97,7 @@ pub struct Work {
     /// The actor is never replayed, so its lease holds all that it makes and reads.
     keeps_no_history: bool,
     cancelled: BTreeSet<TaskId>,
+    pub(crate) unwindings: Map<TaskId, Unwind>,
     /// A concurrent actor's account of the turns that the node has yet to hear of.
     pub(crate) turns: Vec<u8>,
     pub(crate) deltas: Vec<Delivery>,
@@ -156,6 +159,19 @@ impl Work {
 
     pub fn is_cancelled(&self, step: TaskId) -> bool {
         self.cancelled.contains(&step)
+    }
+
+    pub fn unwinding(&self, step: TaskId) -> Option<&Unwind> {
+        self.unwindings.get(&step)
+    }
+
+    pub(crate) fn count_output(&mut self, step: Option<TaskId>, op: &Op) {
+        let is_call = matches!(op, Op::Submit { spec, .. } if spec.callee().is_some() || spec.demand().is_some());
+        if (is_call || matches!(op, Op::Yield(_)))
+            && let Some(step) = step.and_then(|step| self.steps.get_mut(&step))
+        {
+            step.outputs += u64::from(step.branch == Branch::MAIN);
+        }
     }
 
     pub fn background(&self) -> Option<Step> {
@@ -228,6 +244,7 @@ impl Work {
             implied,
             unhurried,
             began,
+            outputs: 0,
             branch,
         };
         self.steps.insert(id, step);
@@ -249,7 +266,7 @@ impl Work {
     }
 
     /// Whether it is replaying any call that has been answered, or is about to.
-    pub(crate) fn has_finished_steps(&self) -> bool {
+    pub fn has_finished_steps(&self) -> bool {
         self.steps.values().any(|step| step.finished)
             || matches!(self.next_order(), Some(Order::Run(run, _)) if run.finished)
     }
@@ -289,6 +306,7 @@ impl Work {
             implied,
             unhurried,
             began,
+            outputs: 0,
             branch: Branch::MAIN,
         });
     }
@@ -344,6 +362,7 @@ impl Work {
     pub(crate) fn finish(&mut self, step: TaskId) -> bool {
         self.steps.remove(&step);
         self.cancelled.remove(&step);
+        self.unwindings.retain(|id, _| *id != step);
         let Some(bundle) = self.bundle.take_if(|bundle| bundle.current == step) else { return false };
         self.begin_next(bundle.followers, bundle.ends_at);
         self.is_next_bundled = true;

@@ -1,9 +1,9 @@
 //! What only a worker does: take orders, and say how they went.
 
-use upwell_protocol::session::{Finish, Op};
+use upwell_protocol::session::{Finish, Op, Unwind};
 use upwell_protocol::{CallerId, TaskId, Time, Value};
 
-use crate::{Delivery, Order, Output, RecordedInputs, Session, Staged, Urgency};
+use crate::{Answer, Delivery, Order, Output, RecordedInputs, Session, Staged, Urgency};
 
 const TURNS_PIECE_BYTES: usize = 256 << 10;
 
@@ -111,6 +111,25 @@ impl<I: RecordedInputs> Session<I> {
             self.tell(Some(step), Op::Withdraw);
         } else if self.work.cancel(step) {
             self.outputs.push_back(Output::Interrupt(step));
+        }
+    }
+
+    pub(crate) fn handle_unwind(&mut self, step: TaskId, unwind: Unwind) {
+        if self.work.unwindings.insert(step, unwind).is_none() && self.work.acting_for(Some(step)).is_some() {
+            self.outputs.push_back(Output::Interrupt(step));
+        }
+    }
+
+    /// The step is being interrupted, though its node has not asked for that in this session.
+    pub fn note_cancelled(&mut self, step: TaskId) {
+        self.work.cancel(step);
+    }
+
+    /// Fails each read that a thread is waiting in for this step.
+    pub fn end_reads(&mut self, step: TaskId) {
+        for number in self.requests.reads_of(step) {
+            self.requests.answer(number, Answer::Stuck("the call is being unwound".into()));
+            self.tell(None, Op::Abandon(number));
         }
     }
 

@@ -16,11 +16,11 @@ from upwell import _futures
 from upwell._as_ray import has_own_recovery
 from upwell._extras import is_async
 from upwell._interface import ActorSettings, decode, description_of, method_of
-from upwell._native import Noise, Recorder, Restore, Run
+from upwell._native import Noise, Performer, Recorder, Restore, Run
 from upwell._process import process, thread
 from upwell._recording import excused, unrecorded
 from upwell._serialization import forwarded
-from upwell._worker import checkpoints, finalizers, gpus, leftovers, randomness
+from upwell._worker import checkpoints, finalizers, gpus, leftovers, randomness, unwinding
 from upwell._worker.exits import has_users_handler
 from upwell._worker.inputs import made, maps, native_reads, queues
 from upwell._worker.inputs.calls import CallInputs
@@ -283,6 +283,7 @@ class HostedActor:
 
     def begin_recovered_call(self, run: Run) -> None:
         self.has_finalizers |= self._held_calls.begin_call(run, may_hold=self.background is None)
+        unwinding.begin(Performer(self._loaded.attachment.session), run)
 
     def is_due_at_birth(self, run: Run) -> bool:
         """Whether its constructor's reply needs a checkpoint."""

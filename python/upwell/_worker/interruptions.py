@@ -1,4 +1,4 @@
-"""Raises `KeyboardInterrupt` in a task that has been cancelled."""
+"""Raises `KeyboardInterrupt` in a task that has been cancelled, and passes on the order to unwind a call."""
 
 from __future__ import annotations
 
@@ -9,8 +9,10 @@ import threading
 import time
 from typing import TYPE_CHECKING, Any
 
-from upwell._process import process
+from upwell._process import process, thread
+from upwell._worker import unwinding
 from upwell._worker.library import ENTERING
+from upwell._worker.snapshots import moments
 
 if TYPE_CHECKING:
     from types import FrameType
@@ -27,34 +29,59 @@ _NUDGE_DELAYS_S = 0.05, 0.5, 5.0
 
 def listen(performer: Performer) -> None:
     """For the main thread."""
-    main_thread, signals_handled = threading.get_ident(), 0
+    main_thread = threading.get_ident()
+    unhandled: list[_thread.LockType] = []
+    process.snapshot_hooks.append(unwinding.snapshot_hook(performer))
 
     def raise_if_cancelled(_signal: int, frame: FrameType | None) -> None:
-        nonlocal signals_handled
-        signals_handled += 1
-        if process.actor is None and performer.is_cancelled():  # By now the thread may have gone on to another task.
-            if not _is_importing(frame) and not (frame and frame.f_code is handle_unraisable.__code__):
-                raise KeyboardInterrupt
+        while unhandled:
+            unhandled.pop().release()
+        run = thread.run
+        # By now the thread may have gone on to another step.
+        if not (run and performer.is_to_unwind(run.id) if process.actor else performer.is_cancelled()):
+            return
+        if _is_importing(frame) or (frame and frame.f_code is handle_unraisable.__code__):
             _thread.start_new_thread(signal_again, ())  # `threading` takes locks, which this thread may be holding.
+        elif run and process.actor:
+            halt = unwinding.halt_of(performer, run.id)
+            if moments.steps_own_frames(frame) and halt.is_due(None):
+                raise halt.error(frame)
+            halt.trace(frame)
+        elif not run or not moments.steps_own_frames(frame):
+            raise KeyboardInterrupt
+        else:
+            halt = unwinding.halt_of(performer, run.id)
+            is_echo, halt.is_echo_due = halt.is_echo_due and halt.has_raised, False
+            if not is_echo:
+                raise halt.error(frame)
 
     def signal_again() -> None:
         time.sleep(_RETRY_S)
         signal_until_handled()
 
     def signal_until_handled() -> None:
-        before = signals_handled
+        """It ends as soon as it can, since no savepoint holds its thread."""
+        (handled := _thread.allocate_lock()).acquire()
+        unhandled.append(handled)
         signal.pthread_kill(main_thread, _SIGNAL)
         for delay_s in _NUDGE_DELAYS_S:
-            time.sleep(delay_s)
-            if signals_handled != before:
+            if handled.acquire(timeout=delay_s):
                 return
             signal.pthread_kill(main_thread, _NUDGE)
 
     def interrupt(step: bytes) -> None:
-        if process.actor is None:
+        if (actor := process.actor) is None:
             signal_until_handled()
-        elif process.actor.overlap:
-            process.actor.overlap.cancel(step)
+        elif not performer.is_to_unwind(step):
+            if actor.overlap:
+                actor.overlap.cancel(step)
+        elif actor.overlap:
+            actor.overlap.unwind(step)
+        elif actor.background:
+            actor.background.turns.unwind(step)
+        else:
+            unwinding.halt_of(performer, step).limit_wait()
+            signal_until_handled()
 
     def handle_unraisable(unraisable: Any) -> None:
         """Python drops what a finalizer raises."""

@@ -28,7 +28,7 @@ from upwell._native import (
 from upwell._process import process, thread
 from upwell._recording import Excuse, told
 from upwell._submission import unpack
-from upwell._worker import checkpoints, failures, gpus, interruptions, leftovers, noise, randomness
+from upwell._worker import checkpoints, failures, gpus, interruptions, leftovers, noise, randomness, unwinding
 from upwell._worker.actors import HostedActor
 from upwell._worker.inputs import appends, maps, owned, queues
 from upwell._worker.library import Library
@@ -84,6 +84,7 @@ class Worker:
                     self.die_of(error)
                 # A cancellation has come just before a task's own code, or just after.
                 thread.run = thread.attachment = thread.classes_named = None
+                unwinding.end()
                 self.snapshots.cuts.end_task()
                 randomness.end_task()
                 queues.end_task()
@@ -203,6 +204,8 @@ class Worker:
                     self._output.driver = driver = run.driver
                     process.task = label, driver, run.max_retries
                     self.snapshots.cuts.task = run
+                    if run.replaying:
+                        unwinding.begin(self._performer, run)
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
@@ -245,6 +248,8 @@ class Worker:
         finally:
             _set_excuse(Excuse.ALL)
 
+        if unwinding.halts:
+            unwinding.end()
         actor = process.actor
         maps.end_call()
         if actor is not None:

@@ -1,7 +1,6 @@
-# Bug C145: open.
-# Symptom: "is dead: its last handle was dropped"
-"""A call replaces its actor's helper, and is then given up. The actor goes on as if it had not been called, but the
-helper that it has got back is dead. That should have its state. The control keeps the old handle until it ends."""
+# Bug C145: fixed.
+"""A call replaces its actor's helper, and is then given up. The actor went on as if it had not been called, but the
+helper that it got back was dead. It should have the new one. The control keeps the old handle, and gets that back."""
 
 from _tools import *
 
@@ -14,8 +13,12 @@ class Helper:
         self.count += 1
         return self.count
 
+    def __ray_shutdown__(self):
+        Path(DIR, "ended").touch()
+
     def warm_up(self):
-        time.sleep(30)
+        self.count = 100
+        Path(DIR, "warm").touch()
 
 
 @ray.remote
@@ -33,6 +36,7 @@ class Supervisor:
         _old = self.helper if keeps_old else None
         self.helper = Helper.remote()
         ray.get(self.helper.warm_up.remote())
+        time.sleep(30)
 
 
 def main():
@@ -41,14 +45,14 @@ def main():
     assert get([supervisor.add.remote() for _ in range(3)]) == [1, 2, 3]
     pid = get(supervisor.pid.remote())
     replacing = supervisor.replace.remote(CONTROL)
-    time.sleep(3)
+    assert until(lambda: Path(DIR, "warm").exists() and (CONTROL or Path(DIR, "ended").exists()))
     os.kill(pid, signal.SIGKILL)
     ray.wait([replacing], timeout=40)
     try:
         got = get(supervisor.add.remote())
     except ray.exceptions.RayError as error:
         got = repr(str(error)[-200:])
-    return differs(got, 4)
+    return differs(got, 4 if CONTROL else 101)
 
 
 run(main)

@@ -1,5 +1,4 @@
-# Bug R272: open.
-# Symptom: "got ([0, 0], "
+# Bug R272: fixed.
 """A plain actor's call has given items, or made a call, and is cancelled. Its worker is killed before it ends. The
 actor goes on as if it had never begun."""
 

@@ -1,5 +1,4 @@
-# Bug R273: open.
-# Symptom: "got ('RayTaskError(TaskCancelledError)', 1), expected"
+# Bug R273: fixed.
 """A task has taken a lease, which its `finally` gives back. Its node dies as it is cancelled. It is never run again,
 so the lease is kept."""
 

@@ -1,5 +1,4 @@
-# Bug R114: open.
-# Symptom: "got 3, expected"
+# Bug R114: fixed.
 """An async actor's call has no retries, and its worker is killed after another reply has shown what it did. The
 actor goes on without that call, and gives one number twice. It should give the next, and have the call's lock free."""
 

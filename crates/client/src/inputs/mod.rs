@@ -183,6 +183,10 @@ impl RecordedInputs for Inputs {
 }
 
 impl Inputs {
+    pub fn is_any_behind(&self) -> bool {
+        self.steps.values().any(StepInputs::is_behind)
+    }
+
     pub fn take_saved_items(&mut self, step: TaskId) -> Vec<(u32, Fingerprint)> {
         self.steps.get_mut(&step).map(|inputs| std::mem::take(&mut inputs.saved_items)).unwrap_or_default()
     }

@@ -95,6 +95,10 @@ impl Lease {
         self.own_refs.load(SeqCst) > 0
     }
 
+    pub fn has_ref(&self, id: ObjectId) -> bool {
+        self.holds.lock().counts.get(&id).is_some_and(|count| count.refs > 0)
+    }
+
     fn new_ref(self: &Arc<Self>, id: ObjectId, counted: bool) -> Ref {
         let is_own_actor = self.is_own_actor(id);
         if is_own_actor {

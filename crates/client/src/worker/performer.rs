@@ -1,6 +1,6 @@
 //! What a worker says and hears in the middle of its steps, if they stream, overlap or are cancelled.
 
-use upwell_protocol::session::Op;
+use upwell_protocol::session::{Op, Unwind};
 use upwell_protocol::watch::Remark;
 use upwell_protocol::{CallerId, Digest, Fingerprint, TaskId, Yield};
 use upwell_session::{Context, Urgency};
@@ -27,6 +27,37 @@ impl Performer<'_> {
         let state = self.0.author.exchange.open()?;
         let step = step.or_else(|| Some(state.session.work().acting_for(self.0.author.contexts.get().step)?.id));
         Ok(step.is_some_and(|step| state.session.work().is_cancelled(step)))
+    }
+
+    pub fn note_cancelled(self, step: TaskId) -> Result<(), Error> {
+        self.0.author.exchange.open()?.session.note_cancelled(step);
+        Ok(())
+    }
+
+    pub fn unwinding(self, step: TaskId) -> Result<Option<Unwind>, Error> {
+        Ok(self.0.author.exchange.open()?.session.work().unwinding(step).cloned())
+    }
+
+    /// Whether the process has a handle to any of [`Unwind::dropped`].
+    pub fn holds_dropped_actors(self, step: TaskId) -> Result<bool, Error> {
+        let dropped = self.unwinding(step)?.map(|it| it.dropped).unwrap_or_default();
+        Ok(dropped.into_iter().any(|actor| self.0.lease.has_ref(actor)))
+    }
+
+    pub fn is_any_step_behind(self) -> Result<bool, Error> {
+        let session = &self.0.author.exchange.open()?.session;
+        Ok(session.work().has_finished_steps() || session.inputs.is_any_behind())
+    }
+
+    pub fn count_outputs(self, step: TaskId) -> Result<u64, Error> {
+        Ok(self.0.author.exchange.open()?.session.work().acting_for(Some(step)).map_or(0, |step| step.outputs))
+    }
+
+    pub fn end_reads(self, step: TaskId) -> Result<(), Error> {
+        let mut state = self.0.author.exchange.open()?;
+        state.speak().end_reads(step);
+        state.wake_satisfied();
+        Ok(())
     }
 
     /// Makes this the calling thread's step. That is how a concurrent actor's calls get to its other threads.

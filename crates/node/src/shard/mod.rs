@@ -82,7 +82,7 @@ impl Shard {
         for warning in ledger.tables().warnings().iter() {
             cx.chronicle.note_notice(cx.now, &Notice::Saved(warning.clone()));
         }
-        ledger.commit(cx, Record::Resume);
+        ledger.commit(cx, Record::ResumeIn(upwell_protocol::codec::FORMAT_VERSION));
         for (caller, driver) in leases {
             if driver {
                 callers.expect_back(caller, cx.now..cx.now + retention(cx))

@@ -234,7 +234,7 @@ impl Sessions {
             self.favours.handle_reply(now, id, &reply, worker);
             self.consoles.handle_reply(worker.pid(), &reply);
         }
-        if let (Reply::Cancel(_), Some(process)) = (&reply, &line.state.process) {
+        if let (Reply::Cancel(_) | Reply::Unwind(..), Some(process)) = (&reply, &line.state.process) {
             process.nudge();
         }
         for blob in reply.values().filter_map(Value::blob) {

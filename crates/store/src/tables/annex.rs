@@ -10,6 +10,7 @@ use super::crashes::Deaths;
 use super::cuts::Chain;
 use super::fallback::Fallback;
 use super::savepoints::Savepoint;
+use super::unwinding::Unwinding;
 
 /// Each map goes by the index of a step.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,24 +33,31 @@ pub struct Annex {
     /// Format 35 had none, so it is [`stored`] behind the rest.
     #[serde(skip)]
     pub(super) chain: Option<Box<Chain>>,
+    /// So are these.
+    #[serde(skip)]
+    pub(super) unwindings: BTreeMap<u64, Unwinding>,
 }
 
-/// Encodes a job's annex as format 35 did, unless it has a chain.
+/// Encodes a job's annex as format 35 did, unless it has more.
 pub(super) mod stored {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{Annex, Chain};
+    use super::{Annex, BTreeMap, Chain, Unwinding};
 
     #[derive(Serialize, Deserialize)]
-    enum Stored<A, C> {
+    enum Stored<A, C, U> {
         None,
         Plain(A),
         Chained(A, C),
+        Unwinding(A, Option<C>, U),
     }
 
     pub fn serialize<S: Serializer>(annex: &Option<Box<Annex>>, encoder: S) -> Result<S::Ok, S::Error> {
         let stored = match annex.as_ref().map(|annex| (annex, &annex.chain)) {
             None => Stored::None,
+            Some((annex, chain)) if !annex.unwindings.is_empty() => {
+                Stored::Unwinding(annex, chain.as_ref(), &annex.unwindings)
+            }
             Some((annex, None)) => Stored::Plain(annex),
             Some((annex, Some(chain))) => Stored::Chained(annex, chain),
         };
@@ -57,10 +65,11 @@ pub(super) mod stored {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(decoder: D) -> Result<Option<Box<Annex>>, D::Error> {
-        Ok(match Stored::<Annex, Box<Chain>>::deserialize(decoder)? {
+        Ok(match Stored::<Annex, Box<Chain>, BTreeMap<u64, Unwinding>>::deserialize(decoder)? {
             Stored::None => None,
             Stored::Plain(annex) => Some(annex.into()),
             Stored::Chained(annex, chain) => Some(Annex { chain: Some(chain), ..annex }.into()),
+            Stored::Unwinding(annex, chain, unwindings) => Some(Annex { chain, unwindings, ..annex }.into()),
         })
     }
 }
@@ -82,6 +91,7 @@ impl Annex {
         self.yielded.remove(&step);
         self.cancelled.remove(&step);
         self.deaths.remove(&step);
+        self.unwindings.remove(&step);
     }
 
     /// The steps with these indices, which are in order, become those from 1 on.

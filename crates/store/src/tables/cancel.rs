@@ -11,7 +11,7 @@ use super::delivery::Delivery;
 use super::job::{Answer, Job, Progress, Step, StepId};
 use super::objects::{Marks, Waiter};
 use super::record::{Errand, Letter};
-use super::{Effect, Tables, chains, errands, progress, streams};
+use super::{Effect, Tables, chains, errands, progress, streams, unwinding};
 
 /// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
 pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
@@ -100,6 +100,9 @@ pub(super) fn mark_unsure_parents(tables: &mut Tables) {
 
 /// Fails an open step without running it, or any further.
 pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
+    if d.tables.jobs.named(id.job).unwinding(id.index).is_some() {
+        return;
+    }
     spread(d, id);
     streams::abandon(d, id);
     let job = d.tables.jobs.named(id.job);
@@ -107,18 +110,24 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
         d.tables.lacking.remove(&id.job);
         return progress::fail_job(d, id.job, failure);
     }
+    job.upset(d.lsn);
+    let spec = job.step_mut(id.index).spec.clone();
+    unwinding::give_up(d, id, &failure);
+    d.fail(&spec, &failure);
+}
+
+/// The call has no part in its actor's state.
+pub(super) fn leave_out(tables: &mut Tables, id: StepId) {
+    let job = tables.jobs.named(id.job);
     if let Some(annex) = &mut job.annex {
         annex.close(id.index);
         annex.chain.iter_mut().for_each(|chain| chain.handle_skip(id.index));
         let savepoint = annex.savepoints.remove(&id.index);
-        d.tables.objects.release_all(savepoint.iter().flat_map(|savepoint| savepoint.state.holds()));
+        tables.objects.release_all(savepoint.iter().flat_map(|savepoint| savepoint.state.holds()));
     }
-    job.upset(d.lsn);
     let step = job.step_mut(id.index);
     step.progress = Progress::Skipped;
     step.redraw();
-    let spec = step.spec.clone();
-    d.fail(&spec, &failure);
 }
 
 /// Fails a call that is still in its lane, if this is one. What is left of it goes on without its arguments, since

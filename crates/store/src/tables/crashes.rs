@@ -9,7 +9,7 @@ use upwell_protocol::{Extras, Failure, TaskId};
 
 use super::delivery::Delivery;
 use super::job::{Job, StepId};
-use super::{cancel, cuts, errands, fallback, progress, restarts};
+use super::{cancel, cuts, errands, fallback, progress, restarts, unwinding};
 
 /// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
 const EXACT_RERUNS: u8 = 3;
@@ -65,6 +65,9 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     if job.has_state_to_lose() {
         return restarts::lose(d, id, "its worker ended");
     }
+    if is_own_doing && job.has_call_on_trial() && matches!(during, During::Recovery) {
+        return unwinding::readmit(d, id);
+    }
     if job.crashes >= MAX_DEATHS_ON_CHAIN || (is_own_doing && is_chain_doomed(job, &during)) {
         cuts::discard(d.tables, id);
     }
@@ -91,6 +94,7 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     }
     // Of several that were running, none is known to have died of its inputs.
     let may_blame_inputs = is_own_doing && steps.len() == 1;
+    steps.retain(|(index, _)| job.unwinding(*index).is_none());
     for (index, outputs) in steps {
         strike(d, StepId { job: id, index }, outputs, may_blame_inputs);
     }
@@ -112,7 +116,8 @@ fn is_chain_doomed(job: &Job, during: &During) -> bool {
 /// Whether the attempt that has died was the engine's own idea, so that its restart has been paid for.
 fn is_retried_unasked(job: &Job, index: u64) -> bool {
     let deaths = job.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
-    deaths.is_some_and(|deaths| deaths.exact_reruns > 0 || (index > 0 && retry_limit(job, index).is_none()))
+    job.unwinding(index).is_some()
+        || deaths.is_some_and(|deaths| deaths.exact_reruns > 0 || (index > 0 && retry_limit(job, index).is_none()))
 }
 
 fn deaths_of(job: &mut Job, index: u64) -> &mut Deaths {
@@ -214,10 +219,13 @@ pub(super) fn kill(d: &mut Delivery, id: TaskId) {
     if !may_restart(job) {
         return bury(d, id, "it was killed by kill(), and max_restarts allows no more restarts".into());
     }
-    // That is how a stuck call is ended, so it is not run again even if others have seen it at work.
+    // That is how a stuck call is ended, so it is not run to its end even if others have seen it at work.
     let first = job.indices().find(|index| job.is_open(*index)).map(|index| StepId { job: id, index });
     if let Some(step) = first.filter(|_| job.has_one_thread()).filter(|step| d.tables.cancellation(*step).is_some()) {
         let function = d.tables.step(step).expect("it is open").spec.label.clone();
+        if d.tables.format >= unwinding::SINCE_FORMAT {
+            d.tables.jobs.named(id).crashes = 1;
+        }
         return cancel::skip(d, step, Failure::Cancelled { function });
     }
     let job = d.tables.jobs.named(id);

@@ -65,6 +65,13 @@ impl Chain {
         }
     }
 
+    /// The same, unless a replay shows that the actor cannot do without it.
+    pub(super) fn handle_trial(&mut self, index: u64) {
+        if self.has_begun(index) && self.standing == Standing::Current {
+            self.standing = Standing::InReserve;
+        }
+    }
+
     pub(super) fn has_begun(&self, index: u64) -> bool {
         self.begun.iter().any(|begun| begun.index == index)
     }

@@ -43,6 +43,7 @@ mod streams;
 mod submissions;
 mod succession;
 mod transitions;
+mod unwinding;
 mod warnings;
 
 use std::hash::Hash;
@@ -67,6 +68,7 @@ use serde::{Deserialize, Serialize};
 pub use sources::Sources;
 pub use stops::Stops;
 pub use streams::is_news;
+pub use unwinding::{MAX_UNWINDINGS, Unwinding};
 use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, Spec, TaskId, codec};
 pub use warnings::Warnings;
 
@@ -102,6 +104,9 @@ pub struct Tables {
     sources: Sources,
     #[serde(with = "upwell_protocol::codec::appended")]
     stops: Stops,
+    /// That of the last primary, by whose rules its records are applied. It is zero for format 35.
+    #[serde(with = "upwell_protocol::codec::appended")]
+    format: u32,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -185,6 +190,7 @@ impl Tables {
             warnings: Warnings::default(),
             sources: Sources::default(),
             stops: Stops::default(),
+            format: 0,
         }
     }
 

@@ -18,6 +18,7 @@ pub(super) fn finish_step(
     Finish { mut results, digest, checkpoint: state, took_us, .. }: Finish,
 ) {
     let was_refused = results.iter().any(|result| matches!(result.body, Body::Failure(Failure::OutOfDisk { .. })));
+    let is_answered = d.tables.jobs.named(id.job).unwinding(id.index).is_some();
     let is_overruled = wind_up(d, id, &mut results) || was_refused;
     let tables = &mut *d.tables;
     let linked_at = chains::note_finish(tables, id.job, took_us, d.lsn);
@@ -52,7 +53,7 @@ pub(super) fn finish_step(
         needs_privacy: !is_actor && linked_at.is_none(),
         program,
     };
-    if is_actor && task == id.job {
+    if is_answered || (is_actor && task == id.job) {
         // A constructor has no results: the one that its spec may list is the registry's to give.
     } else if task.owner() == shard {
         d.seal_results(task, results.into_iter().map(|value| (marks, value)), shard);
@@ -87,7 +88,9 @@ fn wind_up(d: &mut Delivery, id: StepId, results: &mut [Value]) -> bool {
     if job.annex.is_none() && job.step_mut(id.index).spec.extras.is_none() {
         return false;
     }
-    streams::finish(d, id);
+    if job.unwinding(id.index).is_none() {
+        streams::finish(d, id);
+    }
     cancel::spread(d, id);
     let is_cancelled = d.tables.cancellation(id).is_some();
     let job = d.tables.jobs.named(id.job);

@@ -226,6 +226,17 @@ pub enum Record {
     Stop(CallerId),
     /// The job's replay has differed, so it goes on from the chain that it has in reserve.
     TurnToReserve(TaskId),
+    /// As [`Record::Resume`], by a primary of this format.
+    ResumeIn(u32),
+    /// While this call runs, its actor lets go of these others, to which its state before the call has handles.
+    Dropped {
+        step: StepId,
+        actors: Vec<ObjectId>,
+    },
+    /// The actor cannot do without its calls on trial.
+    Readmit(TaskId),
+    /// One more worker is to try to unwind this call.
+    Unwind(StepId),
 }
 
 /// Who asked, and so who holds what was made.

@@ -77,7 +77,7 @@ impl Job {
 /// Whether recording this would do anything. Of the items that a re-run repeats, only the last is compared.
 pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
     let so_far = Standing::of(job, step);
-    let is_open = job.is_open(step) && !so_far.is_broken;
+    let is_open = job.is_open(step) && !so_far.is_broken && job.unwinding(step).is_none();
     is_open
         && match yielded.item {
             None => yielded.index < so_far.count,

@@ -10,13 +10,14 @@ use super::objects::{Custody, Marks};
 use super::record::{By, Letter, Record};
 use super::{
     Effect, absences, cancel, crashes, cuts, estates, fallback, groups, loss, progress, restarts, savepoints, streams,
-    submissions, succession,
+    submissions, succession, unwinding,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
     let d = &mut delivery;
     let tables = &mut *d.tables;
     cuts::outdate_reserve(tables, &record);
+    unwinding::end_trial(tables, &record);
     match record {
         Record::Submit { by, spec } => submissions::submit(d, by, spec),
         Record::Refuse { by, spec, failure } => submissions::refuse(d, by, &spec, &failure),
@@ -118,7 +119,13 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             groups::mourn(d, shard);
             absences::mourn(d, shard);
         }
-        Record::Resume => {
+        Record::Dropped { step, actors } => unwinding::note_dropped(tables, step, actors),
+        Record::Readmit(job) => unwinding::readmit(d, job),
+        Record::Unwind(step) => unwinding::try_again(tables, step),
+        Record::Resume | Record::ResumeIn(_) => {
+            if let Record::ResumeIn(format) = record {
+                d.tables.format = format;
+            }
             d.tables.jobs.open_mut().for_each(|(_, job)| job.count_restart());
             restarts::lose_all(d);
             d.tables.chains.takeovers += 1;

@@ -95,7 +95,7 @@ def _intercept_conditions(turns: Turns) -> None:
         if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
             return restore(lock, state)  # type: ignore[no-any-return]
         strand.reach(request)
-        strand.wait(lock, lambda: lock.acquire(False), lambda: repr(lock).startswith("<unlocked"), None)
+        strand.wait(lock, lambda: lock.acquire(False), lambda: repr(lock).startswith("<unlocked"), None, may_halt=False)
         for _ in range(state[0] - 1):
             lock.acquire()
         strand.go_on()

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import process, thread
+from upwell._worker import unwinding
 from upwell._worker.inputs import maps, markers
 from upwell._worker.overlap.lulls import Lulls
 from upwell._worker.overlap.spawning import here
@@ -46,6 +47,8 @@ class Call:
         self.run = run
         self.label = label
         self.is_over = False
+        self.coroutine: Any = None
+        """That of its own task, in an async actor."""
         self._classes_named: Counter[str] = Counter()
 
     def enter(self, performer: Performer) -> None:
@@ -83,6 +86,8 @@ class Overlap(abc.ABC):
         performance = Performance(self._session, run, run.open(), is_async=self._is_async)
         if self._performer.is_cancelled(run.id) and not self._has_begun_before(run.id):
             return self._performer.withdraw()
+        if process.actor and process.actor.recovered:
+            unwinding.foresee(self._performer, run)
         self._performer.act_for(None)
         self._open[run.id] = performance
         self._lulls.begin_call(run.id)
@@ -139,6 +144,7 @@ class Overlap(abc.ABC):
         self._lulls.end_call(call.id)
         markers.end_call(call.id)
         del self._open[call.id]
+        unwinding.halts.pop(call.id, None)
         if self._is_awaited or self._leaving:  # To take the lock for every call would halve their rate.
             with self._changed:
                 self._changed.notify_all()
@@ -156,6 +162,9 @@ class Overlap(abc.ABC):
     def start_afresh(self) -> None:
         """A checkpoint has been taken."""
         self._lulls.start_afresh()
+
+    def unwind(self, step: bytes) -> None:
+        self.turns.unwind(step)
 
     @abc.abstractmethod
     def run_alone(self, run: Run | None, function: Callable[[], Any]) -> Any:

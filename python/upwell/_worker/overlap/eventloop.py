@@ -11,6 +11,7 @@ from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import process
+from upwell._worker import unwinding
 from upwell._worker.inputs import conversations, maps, relay
 from upwell._worker.overlap import datagrams
 from upwell._worker.overlap.calls import Call
@@ -38,6 +39,16 @@ class Task(asyncio.Task[Any]):
 
     def __hash__(self) -> int:
         return self.number
+
+    def cancel_alone(self) -> None:
+        """As `cancel`, but what it awaits goes on, since other tasks may await that too."""
+        awaited = self._fut_waiter  # type: ignore[attr-defined]
+        for wake, context in (awaited and awaited._callbacks) or ():
+            if getattr(wake, "__self__", None) is self:
+                awaited.remove_done_callback(wake)
+                (cancelled := asyncio.Future[None](loop=self.get_loop())).cancel()
+                return cancelled.add_done_callback(wake, context=context)
+        self.cancel()
 
 
 def order_sets() -> None:
@@ -202,9 +213,13 @@ class Acting(Coroutine[Any, Any, Any]):
         try:
             if maps.paths:
                 maps.overlapping.look()
+            if unwinding.halts and self.coroutine is call.coroutine:
+                halt = strand.halt = unwinding.halts.get(call.id)
+                if halt and halt.is_due(strand):
+                    return self.coroutine.throw(halt.error(None))
             return method(argument)
         finally:
-            loop.call = None
+            loop.call = strand.halt = None
             call.leave(strand.turns.performer, strand.turns.background)
             strand.enter_background()
 

@@ -11,9 +11,10 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._extras import DEFAULT_GROUP
 from upwell._interface import ActorExit
+from upwell._worker import unwinding
 from upwell._worker.overlap.calls import Call, Overlap, Stage
-from upwell._worker.overlap.eventloop import Loop, order_sets
-from upwell._worker.overlap.precedence import CANCELLATION, HOOK
+from upwell._worker.overlap.eventloop import Loop, Task, order_sets
+from upwell._worker.overlap.precedence import CANCELLATION, HOOK, UNWINDING
 from upwell._worker.overlap.strands import Strand
 
 if TYPE_CHECKING:
@@ -30,7 +31,7 @@ class Loops(Overlap):
         for group, size in concurrency.limits.items():
             strand = Strand(turns, b"loop " + group.encode(), "its event loop")
             self.loops[group] = strand.loop = Loop(group, size, strand)
-        self._tasks: dict[bytes, asyncio.Task[None]] = {}
+        self._tasks: dict[bytes, Task] = {}
         self._cancellable: dict[bytes, Loop] = {}
         self._is_spinning = False
         order_sets()
@@ -91,6 +92,20 @@ class Loops(Overlap):
 
         loop.post_call(step + CANCELLATION, interrupt)
 
+    def unwind(self, step: bytes) -> None:
+        """This is mail too, unless the call wakes by itself first."""
+
+        def interrupt() -> None:
+            if step in self._tasks and not halt.has_raised:
+                halt.is_forced = True
+                self._tasks[step].cancel_alone()
+
+        if (performance := self._open.get(step)) and not (halt := unwinding.halt_of(self._performer, step)).strand:
+            loop = self.loops[performance.manner.group]
+            halt.follow(loop.strand)
+            if self._performer.is_to_unwind(step) or self.turns.script.precedence.has(step + UNWINDING):
+                loop.post_call(step + UNWINDING, interrupt)
+
     def _has_begun_before(self, step: bytes) -> bool:
         return self.turns.script.precedence.has(step)
 
@@ -113,6 +128,7 @@ class Loops(Overlap):
 
         def end(outcome: Outcome) -> None:
             del self._tasks[call.id]
+            call.coroutine = None
             precedence.end(call.id)
             self._end(call, outcome)
             self._cancellable.pop(call.id, None)
@@ -131,11 +147,14 @@ class Loops(Overlap):
                 self._stage.die_of(error)
 
         def begin() -> None:
-            self._tasks[call.id] = loop.begin(serve(), call)
+            call.coroutine = serve()
+            self._tasks[call.id] = loop.begin(call.coroutine, call)
             self._tasks[call.id].add_done_callback(check)
 
         precedence.expect(call.id, was_answered=call.run.finished)
         loop.post_call(call.id, begin)
+        if call.id in unwinding.halts:
+            self.unwind(call.id)
         if precedence.has(call.id + CANCELLATION):  # Even if the call is over by now, as it may have been then.
             return self._post_cancellation(loop, call.id)
         self._cancellable[call.id] = loop  # Only now, since its cancellation must not overtake it.

@@ -76,18 +76,21 @@ class Trap:
 
     def __init__(self, on_sprung: Callable[[], None]) -> None:
         self._tracer = Tracer()
-        self._on_sprung = on_sprung
+        self._on_sprung = self._then = on_sprung
+        self._stops_short = False
         self.sought: Position | None = None
         self.is_set = False
         """It will spring at the next instruction."""
 
-    def set(self, frame: FrameType) -> None:
+    def set(self, frame: FrameType, then: Callable[[], None] | None = None) -> None:
+        self._then = then or self._on_sprung
         self.sought, self.is_set = None, self._tracer.start(self._spring, None)
         self._tracer.watch(frame)
 
-    def seek(self, position: Position) -> None:
-        """Sets itself once its thread has come to this."""
+    def seek(self, position: Position, *, stops_short: bool = False) -> None:
+        """Sets itself once its thread has come to this, or springs right there if it `stops_short`."""
         self.clear()
+        self._stops_short, self._then = stops_short, self._on_sprung
         frames = users_frames(sys._getframe())
         if frames and position_of(frames) == position:
             self.set(frames[0])
@@ -108,8 +111,8 @@ class Trap:
             if frame.f_code.co_firstlineno == sought[1] and frame.f_code.co_name == sought[0]:
                 self._tracer.watch(frame)
         elif frame.f_lasti == sought[2] and position_of(users_frames(frame)) == sought:
-            self.set(frame)
+            self._spring(frame, False) if self._stops_short else self.set(frame)
 
     def _spring(self, _frame: FrameType, _is_entered: bool) -> None:
         self.clear()
-        self._on_sprung()
+        self._then()

@@ -9,7 +9,7 @@ from typing import Any
 from upwell._worker.patience import WakingClock
 
 BEGUN, ENDED = 0, -1
-HOOK, CANCELLATION = b"hook", b" cancelled"
+HOOK, CANCELLATION, UNWINDING = b"hook", b" cancelled", b" unwound"
 _PATIENCE_S = 30.0
 """Beyond twice the time that a call first took, since one that has gone another way may never end."""
 

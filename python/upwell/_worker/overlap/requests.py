@@ -86,15 +86,23 @@ def _close_batch(strand: Strand, end: Callable[..., None], session: Session) -> 
     strand.step_out(lambda: end(session))
 
 
+def _read(strand: Strand, ask: Callable[[], Any]) -> Any:
+    strand.halt_in_place_of_read()
+    try:
+        return strand.step_out(ask)
+    finally:
+        strand.halt_if_due()
+
+
 def _get_one(strand: Strand, get_one: Callable[..., Any], session: Session, ref: Any) -> Any:
     strand.reach()
-    return strand.step_out(lambda: get_one(session, ref))
+    return _read(strand, lambda: get_one(session, ref))
 
 
 def _get(strand: Strand, get: Callable[..., Any], session: Session, refs: list[Any], timeout_s: float | None) -> Any:
     strand.reach()
     if not strand.is_background:
-        return strand.step_out(lambda: get(session, refs, timeout_s))
+        return _read(strand, lambda: get(session, refs, timeout_s))
 
     def ask() -> tuple[Any, Any]:
         """The answer, and either whether it was late or the place of the ref whose error it is."""
@@ -128,7 +136,7 @@ def _wait(strand: Strand, wait: Callable[..., Any], session: Session, refs: list
 
     strand.reach()
     if not strand.is_background:
-        return strand.step_out(lambda: wait(session, refs, *limits))
+        return _read(strand, lambda: wait(session, refs, *limits))
     return strand.step_out(lambda: wait(session, refs, *limits), again, note)
 
 

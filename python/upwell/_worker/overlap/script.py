@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._native import Recorder
-from upwell._worker.overlap.precedence import BEGUN, CANCELLATION, Mark, Precedence, is_call
+from upwell._worker.overlap.precedence import BEGUN, CANCELLATION, UNWINDING, Mark, Precedence, is_call
 
 if TYPE_CHECKING:
     from upwell._native import PastTurns, Performer
@@ -95,7 +95,8 @@ class Script:
                 self.has_gaps = True
             else:
                 entries.append(entry._replace(place=len(entries)))
-        self.precedence.load(each for each in marks if each[0][0].removesuffix(CANCELLATION) not in skipped)
+        void = {step + suffix for step in skipped for suffix in (b"", CANCELLATION, UNWINDING)}
+        self.precedence.load(each for each in marks if each[0][0] not in void)
         for anchor in [entry.detail for entry in entries if entry.kind == _ANCHOR][-1:]:
             Recorder.restore_timeline(anchor)
         if entries:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import _thread
 import hashlib
 import itertools
+import sys
 import threading
 import zlib
 from collections.abc import Callable
@@ -13,6 +14,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 from upwell._native import Recorder, Tape
 from upwell._worker.overlap import own_loops
+from upwell._worker.overlap.origins import users_frames
 from upwell._worker.overlap.positions import Trap
 from upwell._worker.overlap.script import INPUTS, PREEMPTION, READING, RETURN, TURN, Entry, Lane, Part, Point
 from upwell._worker.overlap.spawning import here
@@ -21,6 +23,7 @@ from upwell._worker.patience import WakingClock
 if TYPE_CHECKING:
     from upwell._worker.overlap.eventloop import Loop
     from upwell._worker.overlap.turns import Turns
+    from upwell._worker.unwinding import Halt
 
 T = TypeVar("T")
 
@@ -58,6 +61,8 @@ class Strand:
     """Of a loop that its thread runs, and whose rounds are recorded."""
     debt: Callable[[], None] | None = None
     """What a replay must wait for at its next synchronisation point."""
+    halt: Halt | None = None
+    """Of the call that it is running, if that is to be unwound."""
     blocked_at = 0.0
     tape: Tape | None = None
     """Has its inputs, unless it is a step, which has a tape of its own."""
@@ -216,9 +221,40 @@ class Strand:
 
     def go_on(self) -> None:
         """Back to the user's code."""
-        if self.part.turns and (position := self.due_preemption()) and position.detail[0]:
-            self.trap.seek(position.detail[0])
+        if self.halt and self.halt.is_due(self) and (frames := users_frames(sys._getframe())):
+            self.trap.set(frames[0], self.halt_if_due)
+        elif self.part.turns and (position := self.due_preemption()) and position.detail[0]:
+            self.trap.seek(position.detail[0], stops_short=self._stops_short())
         self.is_pinned = False
+
+    def begin_halt(self, halt: Halt) -> None:
+        """As its call begins."""
+        self.halt = halt
+        halt.follow(self)
+        self.halt_if_due()
+        self.go_on()
+
+    def halt_if_due(self) -> None:
+        if self.halt and self.halt.is_due(self):
+            self.trap.clear()
+            error = self.halt.error(None)
+            self.go_on()
+            raise error
+
+    def _stops_short(self) -> bool:
+        """Of the preemption that is due."""
+        if not (self.halt and self.halt.stops_short) or self.halt.has_raised:
+            return False
+        return len(self.part.turns) == 1 or self.halt.is_due_in_turn(self, self.part.turns[1].at)
+
+    def halt_in_place_of_read(self) -> None:
+        """After `reach`. A call that is unwound in a read does not wait for the answer, which may never come."""
+        if (halt := self.halt) and not halt.has_raised:
+            due = self.part.turns
+            self.halt_if_due()
+            if not due or (self._handed_over_here() and halt.is_due_in_turn(self, due[0].at)):
+                self._hand_over()
+                self.halt_if_due()
 
     def due_preemption(self) -> Entry | None:
         due = self.part.turns[0] if self.part.turns else None
@@ -242,6 +278,7 @@ class Strand:
         if turns.holder is not self:
             turns.take(self, RETURN)
         if not before:
+            self.halt_if_due()
             self.go_on()
 
     def _handed_over_here(self) -> bool:
@@ -321,11 +358,19 @@ class Strand:
             self._hand_over()
 
     def wait(
-        self, thing: object, take: Callable[[], bool], is_ready: Callable[[], bool], timeout: float | None
+        self,
+        thing: object,
+        take: Callable[[], bool],
+        is_ready: Callable[[], bool],
+        timeout: float | None,
+        *,
+        may_halt: bool = True,
     ) -> bool:
         """Takes a lock or the like, unless the time runs out. After `reach`."""
         until_s, patience_s = None if timeout is None else self.waited_s + timeout, PATIENCE_S
         while True:
+            if self.halt and may_halt:
+                self.halt_if_due()
             if self._handed_over_here():
                 waited_s = self._hand_over() or 0.0
                 patience_s += 2 * abs(waited_s)
@@ -341,7 +386,8 @@ class Strand:
                 self._insist(is_ready, patience_s)
                 continue
             else:
-                waited_s = self._block(thing, is_ready, None if until_s is None else until_s - self.waited_s)
+                left_s = None if until_s is None else until_s - self.waited_s
+                waited_s = self._block(thing, is_ready, left_s, may_halt=may_halt)
             self.waited_s += abs(waited_s)
             if waited_s < 0:
                 # A little more, since the standard library subtracts to see whether any time is left.
@@ -358,7 +404,7 @@ class Strand:
             self.doze(_LOOSE_PATIENCE_S / 200)
         return True
 
-    def _block(self, thing: object, is_ready: Callable[[], bool], timeout: float | None) -> float:
+    def _block(self, thing: object, is_ready: Callable[[], bool], timeout: float | None, *, may_halt: bool) -> float:
         """Returns how long it waited, which is negative if the time ran out."""
         turns, now = self.turns, self.turns.script.now
         began = self.turn_at if turns.script.turns else now()
@@ -369,7 +415,7 @@ class Strand:
         turns.enlist(self, thing)
         turns.release(self)
         is_late = False
-        while not (self.part.turns or is_ready() or is_late):
+        while not (self.part.turns or is_ready() or is_late or (may_halt and self.halt and self.halt.is_due(self))):
             left_s = _LOOK_S if self.deadline is None else min(self.deadline - now(), _LOOK_S)
             self.doze(max(left_s, 0.0))
             is_late = self.deadline is not None and self.deadline <= now()

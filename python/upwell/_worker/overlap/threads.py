@@ -15,6 +15,7 @@ from concurrent.futures.thread import _threads_queues
 from typing import TYPE_CHECKING, Any
 
 from upwell._interface import ActorExit
+from upwell._worker import unwinding
 from upwell._worker.overlap.calls import Call, Overlap, Stage
 from upwell._worker.overlap.script import Lane
 from upwell._worker.overlap.spawning import here
@@ -110,7 +111,7 @@ class Threads(Overlap):
             if self._leaving:
                 return self.leave(call.id)
             self._performer.announce()
-            self._end(call, complete(performance.perform(find_method)))
+            self._end(call, complete(performance.perform(functools.partial(_unless_halted, call, find_method))))
         except ActorExit:
             self.leave(call.id)
         except BaseException as error:
@@ -119,3 +120,9 @@ class Threads(Overlap):
             call.leave(self._performer, None)
             if here.strand:
                 here.strand.end()
+
+
+def _unless_halted(call: Call, find_method: Callable[[], Callable[..., Any]]) -> Callable[..., Any]:
+    if (halt := unwinding.halts.get(call.id)) and here.strand:
+        here.strand.begin_halt(halt)
+    return find_method()

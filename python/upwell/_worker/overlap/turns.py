@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._native import Performer, Recorder, SessionLost
 from upwell._process import process
+from upwell._worker import unwinding
 from upwell._worker.inputs import maps
 from upwell._worker.overlap import blocking
 from upwell._worker.overlap.activity import Activity
@@ -189,6 +190,19 @@ class Turns:
     def wake_waiters(self, thing: object) -> None:
         for _ in range(len(self.waiters.get(id(thing), ()))):
             self.wake_waiter(thing)
+
+    def unwind(self, step: bytes) -> None:
+        """For any thread. A call that has yet to begin finds out for itself."""
+        with self.mutex:
+            if (strand := self.strands.get(step)) is None or (strand.halt and strand.halt.strand):
+                return
+            halt = strand.halt = unwinding.halt_of(self.performer, step)
+            halt.follow(strand)
+            strand.wake()
+            if not strand.is_pinned and (frames := users_frames(sys._current_frames().get(strand.ident))):
+                strand.trap.set(frames[0])
+        if not self.script.turns and not halt.has_raised:
+            self.performer.end_reads(step)
 
     def freeze(self) -> bool:
         """Lets no more turns begin until `thaw`. Returns whether none is under way, and the replay is over."""

@@ -25,7 +25,7 @@ from upwell import _native, _recording
 from upwell._native import Cutter, Gate, Noise, Performer, Resumed, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
-from upwell._worker import items, noise
+from upwell._worker import items, noise, unwinding
 from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, outside
@@ -348,7 +348,9 @@ class Cuts:
             locations.note_former_pid(pid)
             Noise.note_former_pid(pid)
             _native.continue_cpu_clocks(process_ns, thread_ns)
-            restoring.settle_in(restoring.note_behind_handover(resumed.note), hooks)
+            note = restoring.note_behind_handover(resumed.note)
+            unwinding.expect([call for order in note.past_turns for call in order.skipped])
+            restoring.settle_in(note, hooks)
             signals.restore_timers(timers)
             self._header = None
             self._requirements = self._cutter.requirements or b""

@@ -47,11 +47,20 @@ def _is_engines(frame: FrameType) -> bool:
     return file.startswith((_OURS, "<frozen importlib.")) and not file.startswith(_AS_ANY_LIBRARY)
 
 
-def _is_in_steps_own_code(top: FrameType | None) -> bool:
+def is_in_steps_own_code(top: FrameType | None) -> bool:
     frame = top
     while frame and not _is_engines(frame):
         frame = frame.f_back
     return frame is not None and frame is not top and (frame.f_code.co_filename, frame.f_code.co_name) in _ENTRIES
+
+
+def steps_own_frames(top: FrameType | None) -> list[FrameType]:
+    """From the outermost, up to any call that it makes to the engine."""
+    frames: list[FrameType] = []
+    while top and (top.f_code.co_filename, top.f_code.co_name) not in _ENTRIES:
+        frames = [] if _is_engines(top) else [top, *frames]
+        top = top.f_back
+    return frames if top else []
 
 
 def at_next(frame: FrameType | None, act: Callable[[], object]) -> None:
@@ -61,13 +70,13 @@ def at_next(frame: FrameType | None, act: Callable[[], object]) -> None:
     def look(frame: FrameType, event: str, _argument: Any) -> None:
         nonlocal events
         events += 1
-        is_there = _is_in_steps_own_code(frame.f_back if event == "return" else frame)
+        is_there = is_in_steps_own_code(frame.f_back if event == "return" else frame)
         if is_there or events > _MAX_EVENTS:
             sys.setprofile(None)
         if is_there:
             act()
 
-    if _is_in_steps_own_code(frame):
+    if is_in_steps_own_code(frame):
         act()
     elif sys.getprofile() is None:
         sys.setprofile(look)

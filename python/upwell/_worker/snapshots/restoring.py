@@ -15,6 +15,7 @@ from upwell import _native
 from upwell._descriptors import out_of_the_way
 from upwell._native import Gate, Performer, Recorder, adopt
 from upwell._process import Package, process
+from upwell._worker import unwinding
 from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks
 from upwell._worker.snapshots import first_release, headers
@@ -164,6 +165,7 @@ def come_back(
             Performer(session).report_restored()
         elif again := capturer.await_resumed(step[0].id, step[1]):
             step[0].go_on_as(again)
+            unwinding.resume(Performer(session), step[0])
         else:
             give_way(session)
     except BaseException:

@@ -11,6 +11,7 @@ use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, fallbacks};
 use super::cuts;
 use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
+use super::unwinding::Trial;
 use super::vitals::Vitals;
 use crate::Output;
 use crate::context::Context;
@@ -81,6 +82,7 @@ pub(crate) struct Host {
     pub is_unsure: bool,
     /// Its replay has differed, and the actor is to go on from its last cut.
     pub must_end: bool,
+    pub trial: Option<Trial>,
     /// It is cut by each slow step, and grows by one with each quick one. `None` if calls may overlap.
     max_in_flight: Option<usize>,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
@@ -155,6 +157,7 @@ impl Host {
             warned: false,
             is_unsure: false,
             must_end: false,
+            trial: None,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
             is_leaving: false,
             must_ask_again: false,
@@ -170,6 +173,11 @@ impl Host {
         self.max_in_flight.take_if(|_| job.spec().is_concurrent());
         (self.inherited_end, self.is_from_cut) = (job.indices().end, job.current_chain().is_some());
         if self.is_from_cut {
+            // The process goes on at once, and one of these may be about to crash.
+            let skipped = Vec::from_iter(job.calls_to_unwind().filter_map(|index| Some(job.step(index)?.spec.id)));
+            if !skipped.is_empty() {
+                cx.reply(self.session, Reply::Turns { pieces: Vec::new(), skipped });
+            }
             return;
         }
         let pieces = job.background().map_or(&[][..], |background| &background.turns);
@@ -240,7 +248,8 @@ impl Host {
             index += 1;
         }
         self.next = Some(index);
-        let step = job.step(index).filter(|_| !self.is_being_replaced())?;
+        let awaits_verdict = self.trial.as_ref().is_some_and(|trial| index >= trial.end);
+        let step = job.step(index).filter(|_| !self.is_being_replaced() && !awaits_verdict)?;
         // A call that the next primary had not heard of would be run again, though it may have no retries.
         let may_run_only_once = self.keeps_no_history && index > 0;
         // Its arguments may hold what is unsaved, unless it came in a letter, and that must not reach another program.

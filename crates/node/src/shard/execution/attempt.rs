@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use upwell_protocol::session::{Branch, Reply};
 use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
 use upwell_scheduler::Spell;
-use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId};
+use upwell_store::tables::{Act, Answer, By, Event, Job, Progress, Slot, Step, StepId};
 
 use super::divergence::{Asks, Question};
 use super::lines::Lines;
@@ -220,6 +220,12 @@ impl Attempt {
     /// Whether a later request may still be given an ID other than the one that it proposes.
     pub fn has_more_to_replay(&self, step: &Step) -> bool {
         self.diverged || step.progress != Progress::Open || !self.is_past(step)
+    }
+
+    /// Whether it has yet to repeat an output.
+    pub fn is_behind_history(&self, job: &Job) -> bool {
+        let index = self.step.index;
+        job.step(index).is_none_or(|step| self.has_more_to_replay(step)) || self.items < job.yielded(index)
     }
 
     /// Whether an attempt at declared code, now that it is over, did all that the history says and nothing that it forbids.

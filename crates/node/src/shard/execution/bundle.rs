@@ -8,6 +8,7 @@ use upwell_protocol::{SessionId, Spec, TaskId, Value};
 use upwell_scheduler::{Local, RunTimes};
 use upwell_store::tables::{Job, Progress, StepId};
 
+use super::unwinding;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Mark, Sight, Waiter};
 use crate::shard::placement::shape_of;
@@ -19,6 +20,9 @@ const INPUT_BYTES_PER_REPLY: usize = 1 << 20;
 /// Tells a worker what it needs to replay a step, ahead of the order to run it.
 pub(crate) fn prepare_replay(cx: &mut Context, ledger: &Ledger, session: SessionId, id: StepId) {
     let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
+    if let Some(order) = unwinding::order(job, id.index).filter(|_| unwinding::is_at_once(job, id.index)) {
+        cx.reply(session, order);
+    }
     let saved = job.savepoint().filter(|(index, _)| *index == id.index).map_or(0, |(_, savepoint)| savepoint.yielded);
     let (has_history, yielded) = (step.events().next().is_some(), job.yielded(id.index).saturating_sub(saved));
     let is_resumed = step.progress == Progress::Open && (has_history || yielded > 0 || step.is_cut);

@@ -23,10 +23,7 @@ fn job_on(executor: &Executor, worker: SessionId) -> Option<TaskId> {
 /// IDs, and is sent no finished call. So this one must have nothing left to replay.
 pub(crate) fn can_keep(ledger: &Ledger, executor: &Executor, worker: SessionId, cut: &Cut) -> bool {
     let Some(job) = job_on(executor, worker).and_then(|id| ledger.tables().job(id)) else { return false };
-    let has_caught_up = |attempt: &Attempt| {
-        let index = attempt.step.index;
-        job.step(index).is_some_and(|step| !attempt.has_more_to_replay(step) && attempt.items >= job.yielded(index))
-    };
+    let has_caught_up = |attempt: &Attempt| !attempt.is_behind_history(job);
     let steps: Vec<_> = match executor.hosts.get(&job.spec().id) {
         Some(host) if !host.has_caught_up(job) => return false,
         Some(host) => host.in_flight.iter().filter_map(|sent| Some(job.step(sent.index)?.spec.id)).collect(),
@@ -75,6 +72,10 @@ pub(crate) fn uncover(cx: &mut Context, ledger: &mut Ledger, executor: &Executor
 
 /// For a replay that has differed. If this returns true, its worker must be heard no more.
 pub(crate) fn turn_to_reserve(cx: &mut Context, ledger: &mut Ledger, id: TaskId) -> bool {
+    if ledger.tables().job(id).is_some_and(Job::has_call_on_trial) {
+        ledger.commit(cx, Record::Readmit(id));
+        return true;
+    }
     // A step that kept crashing has been made to differ.
     let is_meant = |job: &Job, index| {
         job.is_open(index) && job.step(index).is_some_and(|step| step.has_redrawn() || step.has_seen_marker())

@@ -35,7 +35,7 @@ pub(crate) enum Asks<'a> {
 }
 
 impl Asks<'_> {
-    fn is_call(self) -> bool {
+    pub fn is_call(self) -> bool {
         matches!(self, Asks::Submission(spec) if matches!(spec.kind, Kind::Task(_) | Kind::Actor(..) | Kind::Call(_) | Kind::Kill { .. }))
     }
 }

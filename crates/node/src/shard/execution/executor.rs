@@ -20,7 +20,7 @@ use super::pooling::Pooling;
 use super::recording::record_crash;
 use super::staffing::Staffing;
 use super::vitals::Vitals;
-use super::{bundle, captures, carriers, cuts, outcome};
+use super::{bundle, captures, carriers, cuts, outcome, unwinding};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Sight, Waiter};
@@ -158,6 +158,7 @@ impl Executor {
         let running: Vec<_> =
             steps.iter().filter(|step| step.job == job && state.is_open(step.index)).map(|step| step.index).collect();
         if ledger.tables().would_let_go(job, Reach { before, running: &running }, &actors) {
+            unwinding::note_dropped(cx, ledger, self, job, &actors);
             ledger.commit(cx, Record::LetGo { job, before, running, actors });
         }
     }
@@ -258,10 +259,13 @@ impl Executor {
                 return false;
             }
             let Some(session) = self.staffing.claim_unused(id, tenant) else { return false };
+            unwinding::count_worker(cx, ledger, id);
+            let job = ledger.tables().job(id).expect("that ends no actor");
             let background = ledger.tables().step(StepId::background(id)).map(|step| Matcher::new(&step.history));
             let mut host = Host::new(cx.now, id, session, gpus, background.unwrap_or_default());
             host.vitals = Vitals::begin(cx, job);
             host.keeps_no_history = job.spec().keeps_no_history();
+            host.trial = unwinding::Trial::of(cx.now, job);
             host.arrange_turns(cx, job, self.never_sent.remove(&id));
             self.hosts.insert(id, host);
             self.hosted_by.insert(session, id);
@@ -387,6 +391,7 @@ impl Executor {
     /// Gives an actor all that is ready for it.
     pub fn pump(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, actor: TaskId) {
         self.checkpoints.review(cx, self.hosts.values().map(|host| host.schedule.work()));
+        unwinding::review_trial(cx, ledger, self, actor);
         let Some(host) = self.hosts.get_mut(&actor) else { return };
         host.schedule.set_crowding(self.checkpoints.crowding);
         host.set_leaving(ledger, host.is_suspending || (self.is_draining && !is_pinned(ledger, actor)));

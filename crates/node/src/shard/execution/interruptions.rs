@@ -8,6 +8,7 @@ use upwell_store::tables::{Job, Record, StepId};
 
 use super::attempt::Attempt;
 use super::executor::Executor;
+use super::unwinding;
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
@@ -17,6 +18,12 @@ pub(crate) const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
 const HANG_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a dormant task has to get back to where it was, so that it can be interrupted there and clean up.
 const RETURN_PATIENCE: Duration = Duration::from_secs(10);
+/// The same for a step that has lost its worker. It has this long to find another, and as long again to catch up.
+const COMEBACK_PATIENCE: Duration = Duration::from_secs(30);
+/// Its last output has often taken what a `try` just after it gives back. So it is let go on for a moment...
+const GRACE: Duration = Duration::from_secs(1);
+/// ...and for longer if it may still be waiting for the answer to that.
+const BLOCKED_GRACE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Interruptions {
@@ -24,6 +31,7 @@ pub(crate) struct Interruptions {
     cancelled: BTreeMap<StepId, Option<(SessionId, u64)>>,
     /// When each of those that were dormant is no longer waited for.
     returning: BTreeMap<StepId, Time>,
+    comebacks: BTreeMap<StepId, Comeback>,
     /// Workers that go once their tasks have finished.
     retiring: BTreeSet<SessionId>,
     /// Workers that go at once, and are not heard meanwhile.
@@ -53,15 +61,45 @@ impl Whereabouts {
 }
 
 /// Whether others have seen a plain actor's call at work, and the actor's present state does not hold that yet.
-///
-/// Such a call is never interrupted, so it would have taken effect. But its worker may have been killed to end it.
 fn is_owed(job: &Job, index: u64, attempt: Option<&Attempt>) -> bool {
     let Some(step) = job.step(index).filter(|_| job.actor.is_some() && !job.spec().is_concurrent()) else {
         return false;
     };
-    let (has_submitted, yielded) = (step.has_submitted(), job.yielded(index));
-    let is_behind = |it: &Attempt| it.is_pending || it.items < yielded || (has_submitted && it.outputs == 0);
-    (has_submitted || yielded > 0 || step.is_cut) && job.crashes() == 0 && attempt.is_none_or(is_behind)
+    let is_behind =
+        |it: &Attempt| it.is_pending || it.items < job.yielded(index) || (step.has_submitted() && it.outputs == 0);
+    job.has_shown(index) && attempt.is_none_or(is_behind)
+}
+
+/// Whether an earlier attempt has got further with a task than its present one. A dormant one has rules of its own.
+fn is_away(job: &Job, attempt: Option<&Attempt>, executor: &Executor) -> bool {
+    let has_run = job.has_shown(0) || job.has_chain() || job.step(0).is_some_and(|step| !step.inputs.is_empty());
+    let is_behind = |it: &Attempt| it.is_pending || it.is_behind_history(job);
+    has_run && attempt.is_none_or(is_behind) && !executor.is_returning(job.spec().id)
+}
+
+/// A cancelled step that is being run again, so that it can be interrupted where it was and clean up.
+struct Comeback {
+    worker: Option<SessionId>,
+    /// It is waited for no longer than this.
+    until: Time,
+    caught_up_at: Option<Time>,
+}
+
+impl Comeback {
+    fn new(now: Time, worker: Option<SessionId>) -> Self {
+        Comeback { worker, until: now + COMEBACK_PATIENCE, caught_up_at: None }
+    }
+
+    /// When to look again, unless it is time.
+    fn poll(&mut self, now: Time, job: &Job, attempt: Option<&Attempt>) -> Option<Time> {
+        if let Some(attempt) = attempt.filter(|it| self.worker != Some(it.session)) {
+            *self = Comeback::new(now, Some(attempt.session));
+        }
+        let back = attempt.filter(|it| !it.is_pending && !it.is_behind_history(job));
+        let grace = |it: &Attempt| if it.blocked > 0 { BLOCKED_GRACE } else { GRACE };
+        let due = back.map_or(self.until, |it| *self.caught_up_at.get_or_insert(now) + grace(it));
+        (now < due).then_some(due.min(now + GRACE))
+    }
 }
 
 impl Interruptions {
@@ -109,13 +147,49 @@ impl Interruptions {
         let mut doomed = None;
         self.returning.retain(|step, until| cx.now < *until && executor.is_returning(step.job));
         self.look_at = self.returning.values().copied().min();
+        self.comebacks.retain(|step, _| self.cancelled.contains_key(step));
         self.cancelled.retain(|step, told| {
             let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
             if !cancel.force && self.returning.contains_key(step) {
                 return true;
             }
             let attempt = executor.attempts.get(&cancel.task);
-            if ledger.tables().job(step.job).is_some_and(|job| is_owed(job, step.index, attempt)) {
+            let job = ledger.tables().job(step.job).expect("a cancelled step is open");
+            if job.unwinding(step.index).is_none() && is_owed(job, step.index, attempt) {
+                // Such a call is never interrupted, so it runs to its end. But its worker may have been killed to end it.
+                if job.crashes() == 0 {
+                    return true;
+                }
+                if job.can_unwind(step.index) {
+                    let function = job.step(step.index).expect("it is open").spec.label.clone();
+                    ledger.commit(cx, Record::Skip { step: *step, failure: Failure::Cancelled { function } });
+                    return true;
+                }
+            }
+            let is_told = told.zip(attempt).is_some_and(|((worker, _), attempt)| worker == attempt.session);
+            let must_come_back = match job.unwinding(step.index) {
+                Some(_) => !unwinding::is_at_once(job, step.index),
+                None if job.actor.is_some() || cancel.force || (cancel.recursive && job.has_unsure_children()) => false,
+                None => self.comebacks.contains_key(step) || is_away(job, attempt, executor),
+            };
+            if must_come_back && !is_told {
+                let comeback = self.comebacks.entry(*step).or_insert(Comeback::new(cx.now, None));
+                if let at @ Some(_) = comeback.poll(cx.now, job, attempt) {
+                    self.look_at = earliest([self.look_at, at]);
+                    return true;
+                }
+            }
+            if let Some(order) = unwinding::order(job, step.index) {
+                match attempt {
+                    Some(attempt) if told.replace((attempt.session, 0)) != Some((attempt.session, 0)) => {
+                        cx.reply(attempt.session, order)
+                    }
+                    Some(_) => {}
+                    None => {
+                        let has_passed_it = executor.hosts.get(&step.job).filter(|it| it.next > Some(step.index));
+                        doomed = doomed.or(has_passed_it.map(|host| host.session));
+                    }
+                }
                 return true;
             }
             if ledger.tables().job(step.job).is_some_and(Job::is_unsure_link) {

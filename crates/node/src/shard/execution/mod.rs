@@ -20,6 +20,7 @@ mod pooling;
 mod read_ahead;
 pub(crate) mod recording;
 mod staffing;
+pub(crate) mod unwinding;
 mod vitals;
 
 pub(crate) use self::actor::{Host, end_if_replay_is_lost};

@@ -16,7 +16,9 @@ use super::pairing::Pairing;
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
 use crate::context::Context;
-use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, captures, cuts, judge_background};
+use crate::shard::execution::{
+    Asks, Executor, Interruptions, Question, Verdict, captures, cuts, judge_background, unwinding,
+};
 use crate::shard::log::{AT_ONCE, Deferred, Ledger, Mark, Sight, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
@@ -99,6 +101,9 @@ impl Desk<'_> {
             Op::Submit { spec, .. } if confirm => self.pairing.handle_submission(cx.now, session, spec),
             _ => AT_ONCE,
         };
+        if self.fails_trial(cx, asker, &op) {
+            return self.end_process(asker);
+        }
         let is_pin = matches!(op, Op::Pin(_));
         if !is_repeat {
             self.ledger.private.note_request(&op);
@@ -460,6 +465,21 @@ impl Desk<'_> {
         }
     }
 
+    /// See [`unwinding::fails_trial`]. Whether a submission is new is known only later.
+    fn fails_trial(&mut self, cx: &mut Context, asker: Asker, op: &Op) -> bool {
+        let (By::Step { step, .. }, Op::Finish(_) | Op::Yield(_) | Op::Inputs { is_provisional: true, .. }) =
+            (asker.by, op)
+        else {
+            return false;
+        };
+        let is_new = |job: &Job| match op {
+            Op::Yield(yielded) => is_news(job, step.index, yielded),
+            _ => job.is_open(step.index),
+        };
+        self.ledger.tables().job(step.job).is_some_and(|job| job.has_call_on_trial() && is_new(job))
+            && unwinding::fails_trial(cx, self.ledger, self.executor, step.job)
+    }
+
     /// Not only the attempt goes, since its process may have cached a wrong reply.
     fn end_process(&mut self, Asker { id, reader, .. }: Asker) {
         reader.task.into_iter().for_each(|task| self.executor.keep_findings(self.ledger, task));
@@ -477,6 +497,14 @@ impl Desk<'_> {
     ) -> TaskId {
         let ReadId { session, number } = asker.id;
         let Some(mut replay) = self.executor.replay(session, asker.reader.task) else {
+            let host = self.executor.host_on(session).filter(|host| host.trial.is_some());
+            let past = host.filter(|host| host.background_replayed.as_ref().is_none_or(|it| it.is_done()));
+            if let (Some(actor), Asks::Submission(_)) = (past.map(|host| host.job), asks)
+                && unwinding::fails_trial(cx, self.ledger, self.executor, actor)
+            {
+                self.end_process(asker);
+                return proposed;
+            }
             if let Some(host) = self.executor.host_on(session).filter(|_| matches!(asker.by, By::Step { .. })) {
                 return background::make(cx, self.ledger, host, asker.id, (proposed, digest, site), |by| {
                     record(by, None)
@@ -493,7 +521,14 @@ impl Desk<'_> {
             }
             return proposed;
         };
-        let attempt = replay.attempt;
+        if matches!((&verdict, asks), (Verdict::New(_), Asks::Submission(_)))
+            && (unwinding::fails_trial(cx, self.ledger, self.executor, step.job)
+                || (asks.is_call() && unwinding::ends_stray_task(cx, self.ledger, self.executor, step)))
+        {
+            self.end_process(asker);
+            return proposed;
+        }
+        let attempt = self.executor.attempt(session, asker.reader.task).expect("it gave the verdict");
         if let Verdict::New(by) = verdict {
             warn_if_long(cx, self.ledger, by);
         }
