@@ -476,8 +476,8 @@ class OwnFiles:
         """Whether native code's uses of files are on the tape of the calling thread's step."""
 
     @staticmethod
-    def suspend_logging() -> None:
-        """For this job, native code's changes are made for real again, since files have been put back under it."""
+    def set_rebuilt(places: list[str]) -> None:
+        """A restore has made these again, so native code's logged changes to them and within them are made again too."""
 
     @staticmethod
     def take_written() -> list[str]:

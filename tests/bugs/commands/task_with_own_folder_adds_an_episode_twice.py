@@ -1,5 +1,4 @@
-# Bug F600: open, now and then.
-# Symptom: "got [[1, 2, "
+# Bug F600: fixed.
 """Tasks each make a folder on their machine's own disk, and then add episodes to a shared HDF5 file of their own. That
 machine dies, and some add an episode twice. Nothing is said. Each should be there once."""
 

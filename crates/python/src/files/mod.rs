@@ -18,6 +18,7 @@ mod tape;
 mod native {
     pub fn end_task() {}
     pub fn suspend() {}
+    pub fn set_rebuilt(_places: super::BTreeSet<super::PathBuf>) {}
     pub fn is_logging() -> bool {
         false
     }
@@ -197,8 +198,8 @@ impl OwnFiles {
     }
 
     #[staticmethod]
-    fn suspend_logging() {
-        suspend_logging();
+    fn set_rebuilt(places: Vec<PathBuf>) {
+        native::set_rebuilt(places.into_iter().collect());
     }
 
     #[staticmethod]

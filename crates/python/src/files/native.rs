@@ -53,9 +53,12 @@ struct State {
     steps: BTreeMap<TaskId, StepState>,
     /// One is taken out while its thread is in a call.
     sessions: BTreeMap<RawFd, Option<Session>>,
+    /// The files and folders that a restore has made again. They lack the logged changes, so all steps write them for real.
+    rebuilt: BTreeSet<PathBuf>,
 }
 
-static STATE: Mutex<State> = Mutex::new(State { steps: BTreeMap::new(), sessions: BTreeMap::new() });
+static STATE: Mutex<State> =
+    Mutex::new(State { steps: BTreeMap::new(), sessions: BTreeMap::new(), rebuilt: BTreeSet::new() });
 static OPEN_SESSIONS: AtomicUsize = AtomicUsize::new(0);
 static HAS_STEPS: AtomicBool = AtomicBool::new(false);
 /// Files have been changed in this attempt behind the tape's back, so what that says of them no longer holds.
@@ -72,8 +75,24 @@ fn with_step<T>(tape: Tape, act: impl FnOnce(&mut StepState) -> T) -> Option<T> 
 pub fn end_task() {
     if HAS_STEPS.load(Relaxed) || IS_SUSPENDED.load(Relaxed) {
         [&HAS_STEPS, &IS_SUSPENDED].iter().for_each(|flag| flag.store(false, Relaxed));
-        state().steps.clear();
+        let mut state = state();
+        state.steps.clear();
+        state.rebuilt.clear();
     }
+}
+
+pub fn set_rebuilt(places: BTreeSet<PathBuf>) {
+    HAS_STEPS.fetch_or(!places.is_empty(), Relaxed);
+    let State { steps, sessions, rebuilt } = &mut *state();
+    *rebuilt = places;
+    sessions.retain(|_, session| session.as_ref().is_none_or(|it| !lies_in(&it.path, rebuilt)));
+    OPEN_SESSIONS.store(sessions.len(), Relaxed);
+    steps.values_mut().for_each(|step| step.changed.retain(|path| !lies_in(path, rebuilt)));
+}
+
+fn lies_in(path: &Path, places: &BTreeSet<PathBuf>) -> bool {
+    let place = || displaced::find(path.into()).or_else(|| super::place_of(path));
+    !places.is_empty() && place().is_some_and(|place| place.ancestors().any(|it| places.contains(it)))
 }
 
 /// Whether a replay of the calling thread's step makes none of its native changes again.
@@ -178,7 +197,9 @@ pub fn handle_path(call: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> 
         }
         return None;
     };
-    let is_afresh = |path: &PathBuf| with_step(tape, |step| step.afresh.contains(path)).unwrap_or(true);
+    let is_afresh = |path: &PathBuf| {
+        with_step(tape, |step| step.afresh.contains(path)).unwrap_or(true) || lies_in(path, &state().rebuilt)
+    };
     match (kind, &paths[..]) {
         (ByPath::Move, [source, target]) if is_afresh(source) => begin_afresh(tape, target),
         (ByPath::Move, [_, target]) if is_afresh(target) => (stop_logging(Some(tape.step)), None).1,

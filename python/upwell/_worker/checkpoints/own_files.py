@@ -343,8 +343,7 @@ def go_on(outcome: Outcome | None) -> None:
         for noted in owned.rebuilt, owned.displaced, maps.put_back:
             noted.clear()
         OwnFiles.set_displaced(outcome.displaced if outcome else {})
-        if outcome and outcome.rebuilt:
-            OwnFiles.suspend_logging()
+        OwnFiles.set_rebuilt(outcome.rebuilt if outcome else [])
         if outcome is None:
             owned.starts_over = False
             return
