@@ -442,6 +442,44 @@ class FileEntry:
         """Of a symbolic link."""
 
 @final
+class CoveredChanges:
+    """Changes to files that no tape has, and that each wait for a cut."""
+
+    @staticmethod
+    def begin_cuts_by(begin: Callable[[], bool | None]) -> None:
+        """It is called on a thread of its own, and returns whether the job may have any, or None if there is no job."""
+
+    @staticmethod
+    def threads() -> list[int]:
+        """The identifiers of those that are in such a change."""
+
+    @staticmethod
+    def await_appends() -> None:
+        """Those that have been deferred."""
+
+    @staticmethod
+    def was_covered() -> bool:
+        """Whether the last had its cut."""
+
+    @staticmethod
+    def begin_cut() -> tuple[int, int]:
+        """Ahead of a listing of the files. The process's token, and the descriptor that is giving up its locks, or -1."""
+
+    @staticmethod
+    def end_cut() -> None:
+        """Until then no thread of a restored process changes a file or a lock."""
+
+    @staticmethod
+    def is_last_change_by(path: str, token: int) -> bool: ...
+    @staticmethod
+    def held_mutexes() -> list[int]:
+        """The address of the last robust mutex that each thread has locked."""
+
+    @staticmethod
+    def take_mutexes_again(ranges: list[tuple[int, int]]) -> bool:
+        """Those of them that lie in these writable maps. False while another process has one."""
+
+@final
 class OwnFiles:
     """The ledger of what this worker's job has made. Native code's files enter it by themselves. Paths are absolute."""
 

@@ -23,8 +23,8 @@ pub use self::hooks::{
     Observer, Reading, Rewriter, Verdict, set_before_outside_change, set_clock_recorder, set_observer, set_rewriter,
 };
 pub use self::platform::{
-    arm, disarm, exempt, is_claimed, is_in_handler, is_installed, is_up, mark_as_output, mark_as_recorded, obstacle,
-    prepare, read_memory, resume_wait, set_claimed, set_excuse, start,
+    adopt_thread, arm, disarm, exempt, is_accounted_for, is_claimed, is_in_handler, is_installed, is_up,
+    mark_as_output, mark_as_recorded, obstacle, prepare, read_memory, resume_wait, set_claimed, set_excuse, start,
 };
 pub use self::report::{Cause, cause, count, note, set_listener, take, take_threads};
 

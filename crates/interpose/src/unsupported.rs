@@ -36,6 +36,12 @@ pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
 
 pub fn mark_as_output(_descriptor: i32) {}
 
+pub fn adopt_thread() {}
+
+pub fn is_accounted_for(_descriptor: i32) -> bool {
+    false
+}
+
 pub fn arm() {}
 
 pub fn disarm() {}

@@ -72,6 +72,8 @@ pub(crate) struct Gate {
     /// They go out ahead of all else.
     released: VecDeque<Output>,
     awaits_verdict: bool,
+    /// A thread stands still until the next cut.
+    is_urgent: bool,
     changes: u64,
     has_chain: bool,
     is_in_reserve: bool,
@@ -305,6 +307,22 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.has_chain
     }
 
+    /// For a thread that is about to wait for one. Returns false if the gate is open.
+    pub fn hurry_cut(&mut self) -> bool {
+        self.ask_for_cut();
+        self.gate.is_urgent = self.gate.position != Position::Open;
+        self.gate.is_urgent
+    }
+
+    pub fn is_cut_urgent(&self) -> bool {
+        self.gate.is_urgent
+    }
+
+    /// Whether the node has kept a cut with the last outputs.
+    pub fn is_covered(&self) -> bool {
+        self.gate.has_chain && self.gate.position == Position::Closed && self.gate.holds.is_some()
+    }
+
     pub fn is_gated(&self) -> bool {
         !self.gate.is_idle()
     }
@@ -336,6 +354,7 @@ impl<I: RecordedInputs> Session<I> {
     pub fn seal(&mut self, mut refs: BTreeSet<ObjectId>, may_have_more: bool) -> Seal {
         assert!(self.gate.sealed.is_none() && !self.gate.awaits_verdict, "a worker has one cut under way at most");
         self.decline();
+        self.gate.is_urgent = false;
         let begun = self.work.begun();
         // Their IDs are this session's, which no other could use.
         begun.iter().for_each(|step| self.send_contents(*step));

@@ -36,5 +36,6 @@ pub use cut::watch::Tracking;
 pub use cut::{Cut, Cutter, Delta, Figures};
 pub use error::{Declined, Refused};
 pub use image::{Chain, ImageId, Index, Requirements, Spares};
+pub use pause::incarnation;
 pub use restore::{Trial, restore, try_restore};
 pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT};

@@ -16,7 +16,7 @@ from upwell import _futures
 from upwell._as_ray import has_own_recovery
 from upwell._extras import is_async
 from upwell._interface import ActorSettings, decode, description_of, method_of
-from upwell._native import Noise, Performer, Recorder, Restore, Run
+from upwell._native import CoveredChanges, Noise, Performer, Recorder, Restore, Run
 from upwell._process import process, thread
 from upwell._recording import excused, unrecorded
 from upwell._serialization import forwarded
@@ -165,6 +165,7 @@ class HostedActor:
         if not self.has_begun_hooks:
             self.overlap.run_alone(None, self._run_hooks) if self.overlap else self._run_hooks()
         atexit._run_exitfuncs()
+        CoveredChanges.await_appends()
 
     def _run_hooks(self) -> Any:
         """Returns a coroutine if the actor is async."""

@@ -1,5 +1,4 @@
-# Bug K54: open.
-# Symptom: "got ['ActorDiedError', 'xy'], expected"
+# Bug K54: fixed.
 """A call unlocks its file and keeps it open, another process adds a row, and the actor dies before it has had another
 image. The row stays, but the actor is ended. It should come back."""
 

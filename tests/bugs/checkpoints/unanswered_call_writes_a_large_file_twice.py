@@ -1,5 +1,4 @@
-# Bug K12: open.
-# Symptom: "got (68157443, 2), expected"
+# Bug K12: fixed.
 """A library has locked a file that is too large for an image, and its actor dies in a call that has written. That write
 stays, and is made again. It should be there once."""
 

@@ -1,5 +1,4 @@
-# Bug F13: open.
-# Symptom: "rows: got"
+# Bug F13: fixed.
 """Tasks add rows by DuckDB and by LMDB, and their workers die. LMDB maps its file, which no tape can follow, so its
 replay meets its own rows. Right: each is there once."""
 

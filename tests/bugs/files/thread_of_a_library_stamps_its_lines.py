@@ -1,5 +1,4 @@
-# Bug F123: open.
-# Symptom: "rows: got"
+# Bug F123: fixed.
 """A library's thread adds the time to each row that an async actor's calls give it. The replay's rows differ, so they
 are added again. Right: each is there once."""
 

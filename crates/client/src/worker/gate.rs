@@ -18,6 +18,7 @@ use crate::{Error, Host, Outgoing, Recorder, Session};
 
 /// A chain that is behind waits this long for an output, which would need another cut anyway.
 const LAPSE_PATIENCE: Duration = Duration::from_millis(20);
+const MAX_COVERS: usize = 3;
 const REST_TICK: Duration = Duration::from_micros(500);
 /// How long a cut waits for a moment at which no thread is in the middle of writing a blob, and how often it looks.
 const STAGING_PATIENCE: Duration = Duration::from_secs(3);
@@ -83,7 +84,7 @@ impl<'a> Gate<'a> {
                 continue;
             }
             let left = rested_at.saturating_duration_since(Instant::now());
-            if left.is_zero() || state.session.work().is_at_rest() {
+            if left.is_zero() || state.session.work().is_at_rest() || state.session.is_cut_urgent() {
                 return Ok(state.session.has_chain());
             }
             drop(state);
@@ -110,6 +111,29 @@ impl<'a> Gate<'a> {
         }
         self.0.author.exchange.open()?.speak().ask_for_save();
         Ok(())
+    }
+
+    /// Ahead of a change to the outside that no history has. Returns whether a cut of this moment has been saved.
+    pub fn cover_change(self, host: &impl Host) -> Result<bool, Error> {
+        let exchange = &self.0.author.exchange;
+        // An image, or another thread's logged change, may let the request through with no cut.
+        for _ in 0..MAX_COVERS {
+            if !exchange.open()?.session.hurry_cut() {
+                break;
+            }
+            self.0.flush(host)?;
+            if exchange.wait(host, Want::Heard(session::Want::Verdict), None)?.session.is_covered() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// For such a change that has had no cut. It does not wait.
+    pub fn leave_behind(self) {
+        if let Ok(mut state) = self.0.author.exchange.open() {
+            state.session.uncover();
+        }
     }
 
     pub fn may_cut(self) -> Result<bool, Error> {

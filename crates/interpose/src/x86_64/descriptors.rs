@@ -53,6 +53,11 @@ pub fn mark_as_recorded(descriptor: c_int, with_writes: bool) {
     mark(descriptor as usize, if with_writes { Rewritten } else { Recorded });
 }
 
+/// Whether a replay may as well write there again.
+pub fn is_accounted_for(descriptor: c_int) -> bool {
+    !matches!(kind_of(descriptor as usize), Unknown | Recorded)
+}
+
 /// A child is being started, or descriptors may be sent away.
 pub fn share_all() {
     KINDS.iter().filter(|kind| kind.load(SeqCst) == Private as u8).for_each(|kind| kind.store(Unknown as u8, SeqCst));

@@ -21,7 +21,7 @@ pub use self::interruptions::resume_wait;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-pub use self::descriptors::{mark_as_output, mark_as_recorded};
+pub use self::descriptors::{is_accounted_for, mark_as_output, mark_as_recorded};
 pub use self::paths::is_installed;
 pub use self::sys::read_memory;
 pub use self::table::name_of;
@@ -65,6 +65,14 @@ pub fn start() {
         Thread::current().begin(false, false);
         arm();
     }
+}
+
+/// For a thread that a hook has started, which is claimed from now on. The net would not know of it otherwise.
+pub fn adopt_thread() {
+    signals::change_mask(libc::SIG_UNBLOCK, libc::SIGSYS);
+    Thread::current().begin(false, false);
+    set_claimed(true);
+    arm();
 }
 
 pub fn is_up() -> bool {

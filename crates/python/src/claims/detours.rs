@@ -1,4 +1,5 @@
-//! Has the C library's functions that change a file begin with a jump, in this process's copy.
+//! Notes each change to a claimed file. The net shows those. Where there is none, the C library's functions that change
+//! a file begin with a jump, in this process's copy.
 //!
 //! Libraries have been linked to them already, and its own streams call them directly. A change that comes another
 //! way, as by a bare system call, is taken for another process's, so it is never undone.
@@ -13,10 +14,9 @@ use libc::{SYS_fallocate, SYS_ftruncate, SYS_open, SYS_pwrite64, SYS_pwritev, SY
 use libc::{SYS_write, SYS_writev};
 use rustix::fd::BorrowedFd;
 use rustix::fs::{CWD, FileType, Mode, OFlags, fcntl_getfl, fstat, open, readlinkat_raw, tell};
+use upwell_interpose::Syscall;
 
 use super::{CLAIMANT_PID, CLAIMS, with_locked};
-
-type Arguments = [usize; 4];
 
 /// The C library's own. The engine's goes past the net, and these are the program's calls.
 pub fn programs_syscall() -> unsafe extern "C" fn(c_long, ...) -> c_long {
@@ -72,44 +72,67 @@ pub fn divert(name: &CStr, handler: *const ()) -> Option<()> {
 extern "C" fn handle<const CALL: c_long>(first: usize, second: usize, third: usize, fourth: usize) -> c_long {
     // SAFETY: this is all that the function would have done with its arguments.
     let call = || unsafe { programs_syscall()(CALL, first, second, third, fourth, 0_usize) };
-    let is_file = || {
-        let status = descriptor(first).and_then(|it| fstat(it).ok());
-        status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file() && it.st_nlink > 0)
-    };
-    let is_change = match CALL {
-        libc::SYS_open => second as i32 & libc::O_TRUNC != 0 && first != 0,
-        libc::SYS_unlink => first != 0,
-        libc::SYS_rename => first != 0 && second != 0,
-        _ => is_file(),
-    };
-    let is_watched = is_change && CLAIMANT_PID.load(Relaxed) == process::id();
-    is_watched.then(|| under_claim(CALL, [first, second, third, fourth], &call)).flatten().unwrap_or_else(call)
+    let asked = Syscall { number: CALL, arguments: [first, second, third, fourth, 0, 0], caller: 0, is_claimed: false };
+    account(&asked, &call).unwrap_or_else(call)
 }
 
-/// Makes the call only if it is to a file that is claimed.
-#[inline(never)] // Other calls need none of its stack.
-fn under_claim(number: c_long, arguments: Arguments, call: &dyn Fn() -> c_long) -> Option<c_long> {
-    // SAFETY: these calls are given strings that end with a NUL.
-    let path = |place: usize| unsafe { CStr::from_ptr(ptr::with_exposed_provenance(arguments[place])) }.to_bytes();
-    let mut buffer = [MaybeUninit::uninit(); libc::PATH_MAX as usize];
-    let (paths, file) = match number {
-        libc::SYS_open | libc::SYS_unlink => ([path(0), b""], None),
-        libc::SYS_rename => ([path(0), path(1)], None),
-        _ => ([path_of(arguments[0] as i32, &mut buffer)?, b""], descriptor(arguments[0])),
-    };
-    with_locked(&CLAIMS, |claims| {
-        let mut is_claimed = false;
-        for claim in claims.iter_mut() {
-            let parts = claim.parts_among(&paths);
-            if parts.contains(&true) {
-                is_claimed = true;
-                claim.begin_change(parts, file.and_then(|it| end_of(number, it, arguments)).unwrap_or(i64::MAX));
-            }
-        }
-        let outcome = is_claimed.then(call)?;
-        claims.iter_mut().filter(|it| it.parts_among(&paths).contains(&true)).for_each(|it| it.end_change());
-        Some(outcome)
+pub fn is_claimed(call: &Syscall) -> bool {
+    with_paths(call, |paths, _| with_locked(&CLAIMS, |claims| claims.iter().any(|it| it.has_any(paths)).then_some(())))
+        .is_some()
+}
+
+/// Has the call made only if it changes a file that is claimed.
+pub fn account(call: &Syscall, make: &dyn Fn() -> c_long) -> Option<c_long> {
+    with_paths(call, |paths, file| {
+        with_locked(&CLAIMS, |claims| {
+            claims.iter().any(|it| it.has_any(paths)).then_some(())?;
+            let end = file.and_then(|it| end_of(call, it)).unwrap_or(i64::MAX);
+            claims.iter_mut().filter(|it| it.has_any(paths)).for_each(|it| it.begin_change(it.parts_among(paths), end));
+            let outcome = make();
+            claims.iter_mut().filter(|it| it.has_any(paths)).for_each(|it| it.end_change());
+            Some(outcome)
+        })
     })
+}
+
+/// Gives `act` what a call changes, unless this process has no claims.
+fn with_paths<T>(call: &Syscall, act: impl FnOnce(&[&[u8]], Option<BorrowedFd>) -> Option<T>) -> Option<T> {
+    let claimant = CLAIMANT_PID.load(Relaxed);
+    let empties = |place: usize| call.arguments[place] as i32 & libc::O_TRUNC != 0;
+    #[allow(non_upper_case_globals, reason = "they are the C library's names")]
+    let places: &[usize] = match call.number {
+        _ if claimant == 0 => return None,
+        SYS_open if empties(1) => &[0],
+        libc::SYS_openat if empties(2) => &[1],
+        SYS_unlink => &[0],
+        SYS_rename => &[0, 1],
+        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_ftruncate | SYS_fallocate => &[],
+        _ => return None,
+    };
+    let is_file = || {
+        let status = descriptor(call.arguments[0]).and_then(|it| fstat(it).ok());
+        status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file() && it.st_nlink > 0)
+    };
+    (claimant == process::id() && (!places.is_empty() || is_file())).then(|| read_paths(call, places, act))?
+}
+
+#[inline(never)] // Other calls need none of its stack.
+fn read_paths<T>(
+    call: &Syscall,
+    places: &[usize],
+    act: impl FnOnce(&[&[u8]], Option<BorrowedFd>) -> Option<T>,
+) -> Option<T> {
+    if places.is_empty() {
+        let mut buffer = [MaybeUninit::uninit(); libc::PATH_MAX as usize];
+        return act(&[path_of(call.arguments[0] as i32, &mut buffer)?], descriptor(call.arguments[0]));
+    }
+    let mut paths = [&b""[..]; 2];
+    for (path, place) in paths.iter_mut().zip(places) {
+        let start = ptr::NonNull::new(ptr::with_exposed_provenance_mut(call.arguments[*place]))?;
+        // SAFETY: these calls are given strings that end with a NUL.
+        *path = unsafe { CStr::from_ptr(start.as_ptr()) }.to_bytes();
+    }
+    act(&paths, None)
 }
 
 fn descriptor(argument: usize) -> Option<BorrowedFd<'static>> {
@@ -124,7 +147,8 @@ pub fn path_of(descriptor: i32, buffer: &mut [MaybeUninit<u8>]) -> Option<&[u8]>
 }
 
 /// How far into the file a call may write.
-fn end_of(number: c_long, file: BorrowedFd, [_, second, third, fourth]: Arguments) -> Option<i64> {
+fn end_of(call: &Syscall, file: BorrowedFd) -> Option<i64> {
+    let Syscall { number, arguments: [_, second, third, fourth, ..], .. } = *call;
     let bytes = match number {
         libc::SYS_ftruncate => return second.try_into().ok(),
         libc::SYS_fallocate => return third.checked_add(fourth)?.try_into().ok(),

@@ -32,7 +32,9 @@ use std::{mem, process, ptr};
 
 use pyo3::prelude::*;
 
-use record::Claim;
+#[cfg(target_arch = "x86_64")]
+pub use self::detours::{account, is_claimed};
+use self::record::Claim;
 
 static CLAIMS: Mutex<Vec<Claim>> = Mutex::new(Vec::new());
 /// A fork has the same detours, and counts as another process.
@@ -64,8 +66,10 @@ pub fn claim_file(path: PathBuf, is_mapped: bool, tenure: Option<i64>) -> i64 {
     });
     static DETOURS: Once = Once::new();
     CLAIMANT_PID.store(process::id(), Relaxed);
-    crate::files::suspend_logging(); // The net does not see what a detour does.
-    DETOURS.call_once(detours::install);
+    crate::files::suspend_logging(); // An undo would erase what a tape says is done.
+    if !upwell_interpose::is_up() {
+        DETOURS.call_once(detours::install);
+    }
     tenure
 }
 

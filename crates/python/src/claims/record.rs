@@ -106,6 +106,10 @@ impl Claim {
         })
     }
 
+    pub fn has_any(&self, paths: &[&[u8]]) -> bool {
+        self.parts_among(paths).contains(&true)
+    }
+
     /// `end` is how far into them it may write.
     pub fn begin_change(&mut self, parts: [bool; PARTS], end: i64) {
         self.look();

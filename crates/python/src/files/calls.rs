@@ -183,6 +183,21 @@ pub fn request_of(call: &Syscall) -> Request {
     (call.number, numbers)
 }
 
+/// For a call on a lock.
+pub fn unlocks_all(call: &Syscall) -> bool {
+    match request_of(call) {
+        (SYS_flock, [operation, ..]) => operation as c_int & LOCK_UN != 0,
+        (_, [kind, start, length]) => (kind as c_int, start, length) == (F_UNLCK, 0, 0),
+    }
+}
+
+/// For an `open` whose file an earlier attempt has made.
+pub fn without_exclusion(call: &Syscall) -> Syscall {
+    let mut call = *call;
+    call.arguments[if call.number == SYS_open { 1 } else { 2 }] &= !(O_EXCL as usize);
+    call
+}
+
 /// Takes a lock as that request did, but without waiting.
 pub fn try_lock((number, [kind, start, length]): Request, descriptor: RawFd) -> bool {
     let command = if [F_SETLK, F_SETLKW].contains(&((kind >> 32) as c_int)) { F_SETLK } else { F_OFD_SETLK };
@@ -230,6 +245,13 @@ impl PathArgument {
         std::ffi::CStr::from_bytes_until_nul(&buffer[..count]).ok().filter(|path| !path.is_empty())
     }
 
+    /// It does not allocate.
+    pub fn is_installed(self, call: &Syscall) -> bool {
+        let mut buffer = [0; PATH_MAX as usize];
+        self.read(call, &mut buffer)
+            .is_some_and(|it| it.to_bytes().starts_with(b"/proc/") || upwell_interpose::is_installed(it))
+    }
+
     pub fn absolute(self, call: &Syscall) -> Option<PathBuf> {
         let mut buffer = [0; PATH_MAX as usize];
         let given = Path::new(OsStr::from_bytes(self.read(call, &mut buffer)?.to_bytes()));
@@ -248,5 +270,6 @@ pub fn c_string(path: &Path) -> CString {
 
 pub fn perform(call: &Syscall) -> i64 {
     // SAFETY: it is the program's own call, on a regular file, and its caller is waiting for the result.
-    unsafe { call.perform() }
+    let make = || unsafe { call.perform() };
+    crate::claims::account(call, &make).unwrap_or_else(make)
 }

@@ -2,12 +2,20 @@
 
 #[cfg(target_arch = "x86_64")]
 mod calls;
+#[cfg(target_arch = "x86_64")]
+mod covered;
+mod cutting;
+#[cfg(target_arch = "x86_64")]
+mod deferred;
 mod displaced;
+mod held;
+mod mutexes;
 #[cfg(target_arch = "x86_64")]
 mod native;
 pub mod notes;
 #[cfg(target_arch = "x86_64")]
 mod observer;
+mod opened;
 #[cfg(target_arch = "x86_64")]
 mod sessions;
 #[cfg(target_arch = "x86_64")]
@@ -23,6 +31,10 @@ mod native {
         false
     }
 }
+#[cfg(not(target_arch = "x86_64"))]
+mod deferred {
+    pub fn await_all() {}
+}
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -36,6 +48,8 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_files::{Disks, Ledger, Tracker, changes};
 
+pub use self::deferred::await_all as await_appends;
+pub use self::held::CoveredChanges;
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
 
@@ -173,6 +187,7 @@ impl OwnFiles {
     fn end_task() {
         notes::take();
         native::end_task();
+        cutting::end_task();
         if displaced::has_any() {
             displaced::set(BTreeMap::new());
         }

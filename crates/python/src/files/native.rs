@@ -18,9 +18,9 @@ use upwell_interpose::Syscall;
 use upwell_protocol::TaskId;
 
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
-use super::displaced;
 use super::sessions::{self, FAILED, Past, Session, Step};
 use super::tape::{Tape, fill};
+use super::{displaced, opened};
 
 /// The branch, and the site, of the entry which says that a step is unlogged.
 const UNLOGGED: u64 = 0x756e_6c6f_6767_6564;
@@ -40,6 +40,7 @@ struct StepState {
     /// The process that has looked whether it is unlogged. One that is restored from an image must look again.
     reader: u32,
     is_unlogged: bool,
+    has_written: bool,
     /// Those that have logged changes.
     changed: BTreeSet<PathBuf>,
     /// Those that were lost with their disk, and that this attempt writes for real.
@@ -73,6 +74,7 @@ fn with_step<T>(tape: Tape, act: impl FnOnce(&mut StepState) -> T) -> Option<T> 
 }
 
 pub fn end_task() {
+    super::covered::end_task();
     if HAS_STEPS.load(Relaxed) || IS_SUSPENDED.load(Relaxed) {
         [&HAS_STEPS, &IS_SUSPENDED].iter().for_each(|flag| flag.store(false, Relaxed));
         let mut state = state();
@@ -110,12 +112,13 @@ pub fn suspend() {
 fn stop_logging(step: Option<TaskId>) {
     let mut state = state();
     let steps = state.steps.values_mut().filter(|it| step.is_none_or(|step| step == it.tape.step) && !it.is_unlogged);
-    let tapes: Vec<_> = steps.map(|it| (it.is_unlogged = true, it.tape).1).collect();
+    let tapes: Vec<_> = steps.map(|it| (it.is_unlogged = true, (it.tape, it.has_written)).1).collect();
     drop(state);
-    for tape in tapes {
+    for (tape, has_written) in tapes {
         tape.as_branch(UNLOGGED, || {
             tape.record(Site(UNLOGGED), &Entry::Unlogged);
-            _ = tape.save();
+            // A replay would now make its logged changes again.
+            _ = (has_written && super::covered::cover_past()) || tape.save();
         });
     }
 }
@@ -133,6 +136,7 @@ fn logging_tape() -> Option<Tape> {
             tape,
             reader: 0,
             is_unlogged,
+            has_written: false,
             changed: BTreeSet::new(),
             afresh: BTreeSet::new(),
             waited: Duration::ZERO,
@@ -159,7 +163,7 @@ fn note_unlogged_use(path: &Path) {
     steps.into_iter().for_each(|step| stop_logging(Some(step)));
 }
 
-fn is_for_tape(path: &Path) -> bool {
+pub fn is_for_tape(path: &Path) -> bool {
     super::is_users(path) && !path.starts_with("/dev") && !upwell_interpose::is_installed(&calls::c_string(path))
 }
 
@@ -256,7 +260,7 @@ fn recall_outcome(tape: Tape, site: Site) -> (Option<Entry>, Option<bool>) {
 fn begin(tape: Tape, site: Site, request: Request, path: &Path, is_begun: bool) -> bool {
     let began = Instant::now();
     if !is_begun {
-        tape.record(site, &Entry::Begun(request, path.symlink_metadata().ok().as_ref().map(sessions::stamp_of)));
+        tape.record(site, &Entry::Begun(request, path.symlink_metadata().ok().as_ref().map(opened::stamp_of)));
     }
     let is_saved = tape.confirm_past() && tape.save();
     with_step(tape, |step| step.waited += began.elapsed());
@@ -300,10 +304,7 @@ fn open(tape: Tape, call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
     if is_new && !begin(tape, site, (call.number, [0; 3]), path, was_there.is_some()) {
         return Some(FAILED);
     }
-    let mut call = *call;
-    if is_made {
-        call.arguments[if call.number == libc::SYS_open { 1 } else { 2 }] &= !(libc::O_EXCL as usize);
-    }
+    let call = if is_made { calls::without_exclusion(call) } else { *call };
     let result = calls::perform(&call);
     let Some(metadata) = fs::metadata(format!("/proc/thread-self/fd/{result}")).ok().filter(|_| result >= 0) else {
         tape.record(site, &done(&call, result));
@@ -315,7 +316,7 @@ fn open(tape: Tape, call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
     let mut token = [0; 8];
     // SAFETY: it fills only that.
     unsafe { libc::getrandom(token.as_mut_ptr().cast(), token.len(), 0) };
-    let (token, stamp) = (u64::from_ne_bytes(token), sessions::stamp_of(&metadata));
+    let (token, stamp) = (u64::from_ne_bytes(token), opened::stamp_of(&metadata));
     tape.record(site, &Entry::Opened { token, is_new, stamp, place: sessions::place_of(path) });
     Some(adopt(tape, Session::new(tape, path.into(), token, flags, result as RawFd), &paths))
 }
@@ -404,7 +405,10 @@ pub fn handle_descriptor(call: &Syscall, is_stand_ins: bool) -> Option<i64> {
         let step = session.handle(call, is_tape_large.unwrap_or(true));
         with_step(tape, |it| match step {
             Step::Answer(count @ 1..) if kind == ByDescriptor::Read => it.read_bytes += count as usize,
-            _ if is_change || kind == ByDescriptor::Close => it.waited += began.elapsed(),
+            _ if is_change || kind == ByDescriptor::Close => {
+                it.has_written |= is_change;
+                it.waited += began.elapsed();
+            }
             _ => {}
         });
         step

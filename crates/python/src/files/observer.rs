@@ -2,9 +2,9 @@
 
 use upwell_interpose::{Excuse, Observer, Syscall, Verdict, set_excuse};
 
-use super::calls::{self, ByPath, PathArgument};
+use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::notes::{self, Act};
-use super::{displaced, native};
+use super::{covered, deferred, displaced, held, native};
 
 pub struct Files;
 
@@ -13,9 +13,18 @@ impl Observer for Files {
         let excuse = set_excuse(Excuse::None);
         set_excuse(excuse);
         let is_stand_ins = call.is_claimed || excuse != Excuse::None;
+        if let Some(result) = (!call.is_claimed).then(|| deferred::go_ahead_of(call)).flatten() {
+            return Verdict::Answer(result);
+        }
         let result = match calls::by_path(call) {
-            None => native::handle_descriptor(call, is_stand_ins),
-            Some(_) if is_stand_ins => None,
+            None => {
+                let kind = calls::by_descriptor(call);
+                let needs_locks =
+                    matches!(kind, ByDescriptor::Write | ByDescriptor::Change | ByDescriptor::Lock { .. });
+                (needs_locks && !call.is_claimed).then(held::await_locks);
+                native::handle_descriptor(call, is_stand_ins).or_else(|| handle_unlogged(call))
+            }
+            Some(_) if is_stand_ins => handle_unlogged(call),
             Some((_, arguments)) if arguments.iter().all(|it| is_machines(call, *it)) => None,
             Some((kind, arguments)) => handle_path(call, kind, arguments),
         };
@@ -27,6 +36,18 @@ impl Observer for Files {
     }
 
     fn after(&self, _call: &Syscall, _result: i64) {}
+}
+
+fn handle_unlogged(call: &Syscall) -> Option<i64> {
+    let under_claim = || {
+        if !call.is_claimed {
+            crate::inputs::await_saved_order();
+            upwell_interpose::note(call);
+        }
+        calls::perform(call)
+    };
+    let covered = (!call.is_claimed).then(|| covered::handle(call)).flatten();
+    covered.or_else(|| crate::claims::is_claimed(call).then(under_claim))
 }
 
 /// The C library opens such files with its allocator's lock held, so nothing that allocates or locks may come before this.
@@ -53,6 +74,7 @@ fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Opt
     note_ownership(&call, kind, arguments);
     let is_redirected = places.iter().any(Option::is_some);
     native::handle_path(&call, kind, arguments)
+        .or_else(|| handle_unlogged(&call))
         .or_else(|| is_redirected.then(|| (upwell_interpose::note(given), calls::perform(&call)).1))
 }
 

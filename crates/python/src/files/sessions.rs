@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, File, Metadata};
 use std::io::{Read, Seek, SeekFrom};
-use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
@@ -19,6 +19,7 @@ use upwell_files::entries::{Entry, Outcome, Place, Request, Stamp};
 use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor};
+use super::opened::{borrow, link_to, stamp_at};
 use super::tape::{Tape, fill};
 
 /// Has the file's stamp after a session's latest change, whose outcome is saved only with the next.
@@ -61,23 +62,6 @@ pub enum Step {
     Pass,
     /// It has been made, with this result, or has yet to be. Either way the tape has no room for it.
     Unlogged(Option<i64>),
-}
-
-fn borrow(descriptor: RawFd) -> BorrowedFd<'static> {
-    // SAFETY: it is used only during a call that was given it.
-    unsafe { BorrowedFd::borrow_raw(descriptor) }
-}
-
-pub fn stamp_of(metadata: &Metadata) -> Stamp {
-    (metadata.len(), metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec()))
-}
-
-fn link_to(descriptor: RawFd) -> PathBuf {
-    format!("/proc/thread-self/fd/{descriptor}").into()
-}
-
-fn stamp_at(descriptor: RawFd) -> Option<Stamp> {
-    fs::metadata(link_to(descriptor)).ok().as_ref().map(stamp_of)
 }
 
 pub fn place_of(path: &Path) -> Place {
@@ -284,7 +268,8 @@ impl Session {
             }
             Entry::Begun(logged, stamp) if matches(logged) => {
                 let is_append = kind == ByDescriptor::Write && self.flags & libc::O_APPEND != 0;
-                let is_made = is_append && stamp.is_some_and(|(size_bytes, _)| self.has_from(size_bytes, call));
+                let is_made =
+                    is_append && stamp.is_some_and(|(size_bytes, _)| has_from(self.descriptor, size_bytes, call));
                 self.past.clear();
                 is_made.then(|| {
                     _ = rustix::fs::seek(borrow(self.descriptor), rustix::fs::SeekFrom::End(0));
@@ -299,15 +284,6 @@ impl Session {
             }
             _ => Some(Step::Unlogged(None)),
         }
-    }
-
-    /// For an attempt that died in the very act of an append, when the file had this size.
-    fn has_from(&self, size_bytes: u64, call: &Syscall) -> bool {
-        let mut tail = Vec::new();
-        let read = |mut file: File| file.seek(SeekFrom::Start(size_bytes)).and_then(|_| file.read_to_end(&mut tail));
-        let read_apart = || File::open(&self.path).and_then(read);
-        upwell_files::apart(super::claim_thread, read_apart).is_ok()
-            && memchr::memmem::find(&tail, &calls::written_data(call)).is_some()
     }
 
     fn perform(&mut self, call: &Syscall, kind: ByDescriptor, request: Request, is_tape_large: bool) -> Step {
@@ -363,6 +339,14 @@ impl Session {
     fn log(&self, request: Request, outcome: Outcome) {
         self.tape.record(Site(self.token), &Entry::Done(request, Outcome { position: self.position(), ..outcome }));
     }
+}
+
+/// For an attempt that died in the very act of an append, when the file had this size.
+pub fn has_from(descriptor: RawFd, size_bytes: u64, call: &Syscall) -> bool {
+    let (path, mut tail) = (fs::read_link(link_to(descriptor)), Vec::new());
+    let read = |mut file: File| file.seek(SeekFrom::Start(size_bytes)).and_then(|_| file.read_to_end(&mut tail));
+    upwell_files::apart(super::claim_thread, || File::open(path?).and_then(read)).is_ok()
+        && memchr::memmem::find(&tail, &calls::written_data(call)).is_some()
 }
 
 /// The address that a call fills.

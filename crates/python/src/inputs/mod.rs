@@ -40,9 +40,13 @@ pub fn await_saved_order() {
     }
 }
 
+pub fn session() -> Option<&'static client::Session> {
+    WORKER.get().map(Arc::as_ref)
+}
+
 /// None in a driver.
 pub fn recorder() -> Option<client::Recorder<'static>> {
-    let session = WORKER.get().map(Arc::as_ref);
+    let session = session();
     (session.is_some() || OwnTape::is_mounted()).then_some(client::Recorder(session))
 }
 
@@ -184,6 +188,7 @@ impl Recorder {
 
     #[staticmethod]
     fn confirm_past(py: Python) -> PyResult<()> {
+        crate::files::await_appends();
         recorder().map_or(Ok(()), |it| it.confirm_past(&Interpreter::new(py))).or_raise()
     }
 

@@ -88,6 +88,7 @@ fn digest_without_addresses(payload: &Outgoing) -> Digest {
 
 /// For the arguments of a call, or an item. The process may be a restored one when this returns.
 pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
+    crate::files::await_appends();
     look_at(payload);
     net::look_at_threads(payload.py(), false)?;
     TAKE_SAVEPOINT.get().filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(payload.py()).map(drop))
@@ -202,6 +203,7 @@ impl Noise {
 
     #[staticmethod]
     fn take_at_reply(py: Python) -> PyResult<bool> {
+        crate::files::await_appends();
         let is_noisy = Self::take();
         writes::forget();
         net::look_at_threads(py, true).map(|()| is_noisy)

@@ -41,7 +41,7 @@ pub struct Options<'a> {
     pub leave_descriptors: Vec<RawFd>,
     /// These may hold locks, which the caller will take again. The writer shares them until it has ended.
     pub locked_descriptors: Vec<RawFd>,
-    /// A shared mapping of one of these comes back as one of whatever then has its path.
+    /// A shared mapping of one of these, or a descriptor, comes back as one of whatever then has its path.
     pub updated_files: Vec<PathBuf>,
     /// One of these comes back as private memory. It must not change until the image has been written.
     pub copied_files: Vec<PathBuf>,

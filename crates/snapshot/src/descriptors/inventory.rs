@@ -29,6 +29,8 @@ struct Entry {
     number: RawFd,
     path: PathBuf,
     kind: Kind,
+    /// The caller answers for what its file holds.
+    is_updated: bool,
     /// The rest is read again during the pause.
     status: Stat,
     flags: OFlags,
@@ -66,6 +68,7 @@ impl Inventory {
             };
             entries.push(Entry {
                 number,
+                is_updated: options.updated_files.contains(&path),
                 path,
                 kind: Kind::Left,
                 status,
@@ -201,6 +204,13 @@ impl Inventory {
                 Kind::Inherited => Target::Inherited,
                 Kind::Left => Target::Left,
                 Kind::Duplicate(original) => Target::Duplicate(original),
+                // A log that has gone is begun again.
+                Kind::File if entry.is_updated && entry.flags.contains(OFlags::WRONLY | OFlags::APPEND) => {
+                    Target::File { file: files.add_open(&entry.path, entry.number, Some(0))?, offset: entry.offset }
+                }
+                Kind::File if entry.is_updated => {
+                    Target::File { file: files.add_updated(&entry.path), offset: entry.offset }
+                }
                 Kind::File => {
                     let written = entry.flags.contains(OFlags::WRONLY).then_some(entry.status.st_size as u64);
                     Target::File { file: files.add_open(&entry.path, entry.number, written)?, offset: entry.offset }
@@ -251,7 +261,7 @@ impl Entry {
             FileType::Directory if !self.is_at_its_path() => Err("has no path to be opened by"),
             FileType::RegularFile | FileType::Directory if is_the_kernels() => Err("describes this machine"),
             FileType::RegularFile | FileType::Directory if has_stray_lock() => Err("holds a lock"),
-            FileType::RegularFile if self.flags.contains(OFlags::RDWR) => {
+            FileType::RegularFile if self.flags.contains(OFlags::RDWR) && !self.is_updated => {
                 Err("is open for both reading and writing, so a restored process could read its own future")
             }
             FileType::RegularFile if !self.flags.contains(OFlags::PATH) => Ok(Kind::File),

@@ -16,9 +16,9 @@ from collections.abc import Callable
 from os import fstat, lseek, write
 from typing import TYPE_CHECKING, Any
 
-from upwell._native import Recorder
+from upwell._native import CoveredChanges, Noise, Recorder
 from upwell._process import process
-from upwell._recording import unrecorded
+from upwell._recording import Excuse, unrecorded
 from upwell._worker.inputs import entropy, owned
 
 if TYPE_CHECKING:
@@ -71,7 +71,8 @@ def append(descriptor: int, path: str, data: Any) -> int:
     actor = process.actor
     if actor is None or actor.keeps_no_history() or (path not in _streams and len(_streams) >= _MAX_STREAMS):
         return write(descriptor, data)
-    _each_running(Recorder.save)  # The bytes may rest on what they have read, such as the time.
+    if not CoveredChanges.was_covered():
+        _each_running(Recorder.save)  # The bytes may rest on what they have read, such as the time.
     with unrecorded():
         name = f"user.upwell.appended.{_stream_name or owned.job_name()}"
         stream = _streams.get(path) or _streams.setdefault(path, _Stream())
@@ -81,14 +82,23 @@ def append(descriptor: int, path: str, data: Any) -> int:
         # A buffer may be flushed later than the first time. But the mere beginning of a line may be found anywhere.
         if start >= 0 and (size_bytes == len(data) or start + size_bytes == fstat(descriptor).st_size):
             stream.position = lseek(descriptor, start + size_bytes, os.SEEK_SET)
-        else:
-            if len(data) > ahead_bytes:
-                with contextlib.suppress(OSError):
-                    os.setxattr(descriptor, name, _COUNT.pack(stream.total_bytes + len(data)))
-            size_bytes = write(descriptor, data)
-            stream.position = lseek(descriptor, 0, os.SEEK_CUR) if ahead_bytes <= 0 else stream.position
+            stream.total_bytes += size_bytes
+            return size_bytes
+        if len(data) > ahead_bytes:
+            with contextlib.suppress(OSError):
+                os.setxattr(descriptor, name, _COUNT.pack(stream.total_bytes + len(data)))
+    size_bytes = _write_behind_cut(descriptor, data)
+    stream.position = lseek(descriptor, 0, os.SEEK_CUR) if ahead_bytes <= 0 else stream.position
     stream.total_bytes += size_bytes
     return size_bytes
+
+
+def _write_behind_cut(descriptor: int, data: Any) -> int:
+    excuse = Noise.set_excuse(Excuse.NONE)
+    try:
+        return write(descriptor, data)
+    finally:
+        Noise.set_excuse(excuse)
 
 
 def _each_running(act: Callable[[], None]) -> None:

@@ -16,7 +16,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
-from upwell._native import Noise, Performer, Recorder
+from upwell._native import CoveredChanges, Noise, Performer, Recorder
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import markers, sites
@@ -244,7 +244,7 @@ def note_stray_change() -> None:
     """For a stand-in. A replay of a plain actor's calls would have such a thread make its changes again, so the next
     reply is given a checkpoint. So it is if the thread still has a tape, since it may go on from there without one."""
     actor = process.actor
-    if actor and not actor.overlap and (is_stray() or _is_librarys_branch()):
+    if actor and not actor.overlap and ((is_stray() and not CoveredChanges.was_covered()) or _is_librarys_branch()):
         Noise.note()
 
 

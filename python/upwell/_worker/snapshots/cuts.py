@@ -22,7 +22,7 @@ from collections.abc import Callable, Collection, Iterator
 from typing import TYPE_CHECKING, Any
 
 from upwell import _native, _recording
-from upwell._native import Cutter, Gate, Noise, Performer, Resumed, SessionLost
+from upwell._native import CoveredChanges, Cutter, Gate, Noise, Performer, Resumed, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker import items, noise, unwinding
@@ -30,6 +30,7 @@ from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, outside
 from upwell._worker.snapshots import headers, memory, references, restoring, signals, substitutes
+from upwell._worker.snapshots.held_files import HeldFiles
 from upwell._worker.snapshots.servers import Servers
 from upwell._worker.snapshots.writing import CHAIN_TAG, Declined, Header
 
@@ -65,6 +66,8 @@ class _Replaying(_LeftToHistory):
 
 
 class Cuts:
+    _held: HeldFiles
+
     def __init__(self, session: Session, obstacle: Callable[[], str | None], at_rest: Collection[SnapshotHook]) -> None:
         """The hooks `at_rest` are only for a process whose threads all wait. What they would see to is declined."""
         self.gate = Gate(session)
@@ -120,6 +123,14 @@ class Cuts:
         with contextlib.suppress(RuntimeError):
             self._alarm.release()
 
+    def begin_for_changes(self) -> bool | None:
+        """Ahead of a change to a file that no tape has. Returns whether a cut may go ahead of that."""
+        if not (self.task and self.task.max_retries == 0):
+            self.begin(is_needed=True)
+            self._wake()
+            self._arm_again()
+        return self._attachment is not None if self.task or hasattr(process.actor, "settings") else None
+
     def _cover(self, waits: bool) -> None:
         if self._attachment is not None:
             with unrecorded():
@@ -135,6 +146,7 @@ class Cuts:
     def end_task(self) -> None:
         """Its result needs no cut."""
         if self._attachment is not None:
+            CoveredChanges.await_appends()
             self.gate.settle()
             with self._lock:
                 self._attachment, self._links = None, 0
@@ -150,6 +162,7 @@ class Cuts:
     def pause(self) -> None:
         """Ahead of an ordinary image, whose writer no cut could hold. Outputs wait until `carry_on`."""
         if self._attachment is not None:
+            CoveredChanges.await_appends()
             self.gate.settle(is_thorough=True)
             self._lock.acquire()
             self._is_paused = True
@@ -206,6 +219,7 @@ class Cuts:
     def _try_cut(self, has_chain: bool) -> Exception | None:
         try:
             thread.attachment, thread.run = self._attachment, self.task
+            self._held = HeldFiles()
             self._cut(has_chain)
             return None
         except SessionLost:
@@ -215,6 +229,7 @@ class Cuts:
             noise.trace(f"No cut: {reason}")
             return reason.with_traceback(None)
         finally:
+            HeldFiles.end()
             thread.attachment = thread.run = None
 
     def _check_leave(self) -> None:
@@ -297,9 +312,10 @@ class Cuts:
         _native.keep_spare_libraries(written.requirements)
 
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
+        self._held.check_locks()
         made.sync(made.unsynced())  # No replay will make them again.
         header, self._links = (
-            header._replace(requirements=self._requirements, reference=self._reference),
+            header._replace(requirements=self._requirements, reference=self._reference, held=self._held.expected),
             self._links + 1,
         )
         link: Any = CHAIN_TAG, [pickle.dumps(header) if is_base or header != self._header else b""], state, refs
@@ -312,6 +328,7 @@ class Cuts:
         hooks = [it for it in process.snapshot_hooks if it not in self._at_rest and not hasattr(it, "needs_rest")]
         before = os.getpid(), time.process_time_ns(), time.thread_time_ns(), signals.save_timers()
         options = headers.exclusions([descriptor for hook in hooks for descriptor in hook.before_snapshot()])
+        options |= self._held.options()
         options["carried_sockets"] = self._servers.inodes() if self._servers else []
         outcome, began_s = None, time.monotonic()
         try:
@@ -351,6 +368,7 @@ class Cuts:
             note = restoring.note_behind_handover(resumed.note)
             unwinding.expect([call for order in note.past_turns for call in order.skipped])
             restoring.settle_in(note, hooks)
+            self._held.come_back()
             signals.restore_timers(timers)
             self._header = None
             self._requirements = self._cutter.requirements or b""
@@ -377,7 +395,8 @@ def _name_thread() -> None:
 def _is_any_thread_in_change() -> bool:
     """Restored there, it would not know whether the change had been made."""
     tops = sys._current_frames()
-    del tops[_thread.get_ident()]
+    for ident in _thread.get_ident(), *CoveredChanges.threads():
+        tops.pop(ident, None)
     modules = (frame.f_globals for top in tops.values() for frame, _ in traceback.walk_stack(top))
     asking = (it["__name__"] for it in modules if it is vars(outside) or it.get("outside") is outside)
     return any((".inputs." in name and not name.endswith(_RUNNERS)) or ".overlap." in name for name in asking)

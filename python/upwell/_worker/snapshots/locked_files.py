@@ -22,7 +22,7 @@ import stat
 import struct
 import tempfile
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
 from upwell._native import Noise, birth_ns, claim_file, has_only_changes_of, keep_claims
@@ -304,7 +304,7 @@ class LockedFiles:
                     _reopen(file)
             # Not until now, since to close any descriptor of a file gives up the locks on it.
             for file in () if is_debugging() else files:
-                _lock(file.path, file.descriptor, file.locks)
+                lock(file.path, file.descriptor, file.locks)
         saved = {it.path: contents[it.path][: it.status.st_size] for it in self.files if it.is_carried}
         for path, file in () if is_debugging() else self._held.items():
             _reclaim(path, file.descriptor, self._tenures[path], saved)
@@ -399,7 +399,7 @@ def _begin_again(path: str, beginning: _Beginning) -> None:
         claim_file(path, tenure=beginning.tenure)
         return
     with io.FileIO(path, "r+") as file:
-        _lock(path, file.fileno(), beginning.locks)
+        lock(path, file.fileno(), beginning.locks)
         _reclaim(path, file.fileno(), beginning.tenure, contents)
         for part, saved in contents.items():
             with (
@@ -448,10 +448,14 @@ def _reopen(file: File) -> None:
     os.close(opened)
 
 
-def _lock(path: str, descriptor: int, locks: list[Lock]) -> None:
+def lock(path: str, descriptor: int, locks: list[Lock]) -> None:
+    await_lock(path, lambda: all(it.try_to_take(descriptor) for it in locks))
+
+
+def await_lock(path: str, try_to_take: Callable[[], bool]) -> None:
     """Its last holder may be the process that this one replaces, which has yet to end."""
     ticks = 0
-    while not all(lock.try_to_take(descriptor) for lock in locks):
+    while not try_to_take():
         if (ticks := ticks + 1) == _QUIET_TICKS:
             warn(path, "has been locked by another process, so it waits until that lets go")
         time.sleep(_LOCK_TICK_S)

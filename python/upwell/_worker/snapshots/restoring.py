@@ -80,6 +80,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         # It would import whatever that user had put there.
         lacks = lacks or [f"{shelf}, which another user has taken" for shelf in sorted(taken) if os.path.lexists(shelf)]
         if not (lacks := engine.lacks or lacks):
+            _check_held_files(header, files)
             bases, deltas, origin = _fetch(session, header)
             images, deltas = [*changes, *bases], [*deltas, *(link[2][0] for link in links)]
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
@@ -114,6 +115,15 @@ def _fetch(session: Session, header: Header) -> tuple[list[Any], list[Any], Orig
         return bases, deltas, None
     indexes = {name: _native.image_index(image).index for name, image in zip(names, bases, strict=True)}
     return bases, deltas, Origin(indexes, header.deltas, header.requirements)
+def _check_held_files(header: Header, files: own_files.Outcome | None) -> None:
+    """If this raises, the job falls back on its history."""
+    try:
+        if header.held:
+            header.held.check([*files.rebuilt, *files.newly_displaced] if files else [])
+    except OSError:
+        if files:
+            own_files.take_back(files)
+        raise
 
 
 def _encode(note: _Note, tag: int, engine: first_release.Engine) -> bytes:

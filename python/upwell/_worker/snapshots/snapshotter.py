@@ -17,7 +17,7 @@ import time
 from typing import TYPE_CHECKING
 
 from upwell import _native, _recording
-from upwell._native import Capturer, Noise, OwnFiles, Performer, Recorder, SessionLost
+from upwell._native import Capturer, CoveredChanges, Noise, OwnFiles, Performer, Recorder, SessionLost
 from upwell._process import process, thread
 from upwell._recording import excused, unrecorded
 from upwell._worker.checkpoints import contents, own_files
@@ -95,6 +95,7 @@ class Snapshotter:
             Noise.ahead_of_outputs(self._take_for_noise)
             Noise.after_threads(self._consider_threads)
             Noise.after_updates(self._consider_update)
+            CoveredChanges.begin_cuts_by(self.cuts.begin_for_changes)
 
     def obstacle(self) -> str | None:
         """Why this process can have no snapshots, if that is known without trying one."""
@@ -488,6 +489,8 @@ class Snapshotter:
         parked = [turns.monitor, *(it.ident for it in turns.strands.values())] if turns else []
         if name := moments.busy_thread([*parked, self.cuts.ident]):
             raise Declined(f"no snapshot holds its thread {name}")
+        if CoveredChanges.threads():
+            raise InterruptedError("a library's thread was writing to its file")
 
     def _stop_and_capture(self, left: list[int], is_rehearsal: bool) -> tuple[Forked | Taken, Holdings] | Resumed:
         """`left` are descriptors that hooks will replace."""

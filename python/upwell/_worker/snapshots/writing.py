@@ -20,6 +20,7 @@ from upwell._worker.snapshots.references import Stored
 if TYPE_CHECKING:
     from upwell._native import Capturer, Cutter, ImageWriter, ObjectRef, Resumed, Session
     from upwell._worker.checkpoints.own_files import Saved
+    from upwell._worker.snapshots.held_files import Expected
     from upwell._worker.snapshots.substitutes import Wanted
 
 TAG = 73
@@ -61,6 +62,8 @@ class Header(NamedTuple):
     """The sibling's image from which the base is a difference."""
     deltas: list[bytes] | None = None
     """Those that follow the base. An image of format 35 knows of none."""
+    held: Expected | None = None
+    """Of the files that a cut holds in place."""
 
 
 class Forked(NamedTuple):

@@ -1,0 +1,129 @@
+//! Has a cut taken for a thread that stands in a system call, be that one of Python's or a library's own.
+//!
+//! A cut needs the interpreter. A thread that holds it lets go for the wait. But another may hold it while it waits for
+//! this very thread, so the wait is given up if the interpreter cannot be had.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use pyo3::{ffi, prelude::*};
+use upwell_client::{Error, Gate, Host, Recorder};
+
+pub const TICK: Duration = Duration::from_micros(200);
+/// It is halved each time that it runs out, since a library that has once kept the interpreter will again.
+const PATIENCE: Duration = Duration::from_secs(2);
+const MAX_HALVINGS: u32 = 8;
+
+/// Begins cuts, and returns whether the job may have any. It returns `None` between two tasks.
+pub static BEGIN: OnceLock<Py<PyAny>> = OnceLock::new();
+static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
+static IS_FORBIDDEN: AtomicBool = AtomicBool::new(false);
+static AWAITS_INTERPRETER: AtomicBool = AtomicBool::new(false);
+/// In a row.
+static REFUSALS: AtomicU64 = AtomicU64::new(0);
+static TIMEOUTS: AtomicU32 = AtomicU32::new(0);
+
+pub enum Outcome {
+    /// A cut with the thread just here has been saved. This process may have been restored from it.
+    Taken,
+    /// The job is left to its history.
+    Refused,
+    /// This attempt is no longer the job's, and must change nothing.
+    Superseded,
+}
+
+pub fn end_task() {
+    [&HAS_BEGUN, &IS_FORBIDDEN].iter().for_each(|flag| flag.store(false, SeqCst));
+    TIMEOUTS.store(0, SeqCst);
+    REFUSALS.store(0, SeqCst);
+}
+
+pub fn gate() -> Option<Gate<'static>> {
+    crate::inputs::session().filter(|it| Recorder(Some(it)).is_durable()).map(Gate)
+}
+
+pub fn is_possible() -> bool {
+    BEGIN.get().is_some() && !IS_FORBIDDEN.load(SeqCst) && gate().is_some_and(|it| it.may_cut().unwrap_or(true))
+}
+
+pub fn without_interpreter<T>(work: impl FnOnce() -> T) -> T {
+    // SAFETY: the lock is given up only by a thread that has it, and is taken again before any Python is touched.
+    unsafe {
+        let thread = (ffi::PyGILState_Check() != 0).then(|| ffi::PyEval_SaveThread());
+        let outcome = work();
+        thread.inspect(|thread| ffi::PyEval_RestoreThread(*thread));
+        outcome
+    }
+}
+
+pub fn has_begun() -> bool {
+    HAS_BEGUN.load(SeqCst) && is_possible()
+}
+
+/// Returns whether the job's outputs now wait for cuts. Call it [`without_interpreter`].
+fn begin() -> bool {
+    HAS_BEGUN.load(SeqCst) || (reach_interpreter() && HAS_BEGUN.load(SeqCst))
+}
+
+/// Call it [`without_interpreter`].
+pub fn take() -> Outcome {
+    let Some(gate) = gate().filter(|_| begin()) else { return Outcome::Refused };
+    let cover = || gate.cover_change(&Waiter(Instant::now()));
+    // After a refusal cuts rest for a while. That is cut short ever more seldom, since most causes are soon gone.
+    let may_insist = || (REFUSALS.fetch_add(1, SeqCst) + 1).is_power_of_two() && reach_interpreter();
+    let mut outcome = cover();
+    while matches!(outcome, Ok(false)) && may_insist() {
+        outcome = cover();
+    }
+    match outcome {
+        Ok(true) => (REFUSALS.store(0, SeqCst), Outcome::Taken).1,
+        Ok(false) => Outcome::Refused,
+        Err(Error::Interrupted(_)) => (gate.leave_behind(), Outcome::Refused).1,
+        Err(_) => Outcome::Superseded,
+    }
+}
+
+/// By a thread of its own, since no Python can run on the stack of a hook.
+fn reach_interpreter() -> bool {
+    let ask = || {
+        upwell_interpose::adopt_thread();
+        Python::attach(|py| {
+            let has_begun = BEGIN.get().and_then(|it| it.call0(py).ok()?.extract::<bool>(py).ok());
+            HAS_BEGUN.store(has_begun == Some(true), SeqCst);
+            IS_FORBIDDEN.store(has_begun == Some(false), SeqCst);
+        });
+        AWAITS_INTERPRETER.store(false, SeqCst);
+    };
+    if AWAITS_INTERPRETER.swap(true, SeqCst) {
+        return false;
+    }
+    if thread::Builder::new().name("upwell-files".into()).spawn(ask).is_err() {
+        return (AWAITS_INTERPRETER.store(false, SeqCst), false).1;
+    }
+    // Ticks are counted, so that a pause of the whole process uses up nothing.
+    let ticks = patience().div_duration_f32(TICK) as usize;
+    let is_reached = (0..ticks).any(|_| (thread::sleep(TICK), !AWAITS_INTERPRETER.load(SeqCst)).1);
+    TIMEOUTS.fetch_add((!is_reached).into(), SeqCst);
+    is_reached
+}
+
+fn patience() -> Duration {
+    PATIENCE / (1 << TIMEOUTS.load(SeqCst).min(MAX_HALVINGS))
+}
+
+/// Has when it began to wait.
+struct Waiter(Instant);
+
+impl Host for Waiter {
+    fn is_interruptible(&self) -> bool {
+        true
+    }
+
+    fn check_interrupt(&self) -> Result<(), Error> {
+        const USUAL_WAIT: Duration = Duration::from_millis(90);
+        let is_in_vain = self.0.elapsed() > USUAL_WAIT && !super::held::is_unsettled() && !reach_interpreter();
+        if is_in_vain { Err(Error::Interrupted("another thread keeps the interpreter".into())) } else { Ok(()) }
+    }
+}

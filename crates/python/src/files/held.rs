@@ -1,0 +1,200 @@
+//! What the threads that change files and the thread that takes cuts tell each other: see `snapshots/held_files.py`.
+//!
+//! A lock dies with its holder, so a restore must know whether another has written since. Each covered change leaves a
+//! *mark* on its file, which says that this process made it.
+
+use std::collections::BTreeSet;
+use std::os::fd::RawFd;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::{fs, thread};
+
+use pyo3::prelude::*;
+use rustix::fs::{XattrFlags, fsetxattr, fstat, getxattr};
+use upwell_client::{Clock, Site};
+use upwell_files::entries::Stamp;
+
+use super::cutting::{self, Outcome};
+use super::{mutexes, opened};
+
+const MARK: &str = "user.upwell.covered";
+/// A file is dated as a write begins. This allows for a busy processor.
+const WRITE_BEGINS_WITHIN_NS: i64 = 10_000_000;
+/// Stands in a mark for the size, until the change has been made. Its date is then the time at which that began.
+const UNDER_WAY: u64 = u64::MAX;
+const MAX_CHANGED: usize = 4096;
+
+/// A restored process has the same.
+static TOKEN: LazyLock<u64> = LazyLock::new(|| Site::of(&(std::process::id(), Clock::Wall.real_ns())).0);
+/// How often the files have been listed for a cut.
+static LISTINGS: AtomicU64 = AtomicU64::new(0);
+/// From a listing until its cut has been taken: the process that took it. So a restored one finds another's here, until
+/// it has its locks again.
+static CUT_BY: AtomicU64 = AtomicU64::new(0);
+static RESTORES: AtomicU64 = AtomicU64::new(0);
+static RELEASED: AtomicI32 = AtomicI32::new(-1);
+static WAS_COVERED: AtomicBool = AtomicBool::new(false);
+static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
+/// The inodes of the files with covered changes, but for logs, until they are unlocked or closed.
+static CHANGED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+static COVERING: Mutex<BTreeSet<libc::pthread_t>> = Mutex::new(BTreeSet::new());
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn this_process() -> u64 {
+    let (id, restores) = upwell_snapshot::incarnation();
+    u64::from(id) << 32 | u64::from(restores)
+}
+
+/// While it lasts, its thread is in a change that a restored process would settle by itself.
+pub struct Covering(libc::pthread_t);
+
+impl Covering {
+    pub fn begin() -> Self {
+        // SAFETY: it only reads the thread's pointer.
+        let thread = unsafe { libc::pthread_self() };
+        lock(&COVERING).insert(thread);
+        Covering(thread)
+    }
+}
+
+impl Drop for Covering {
+    fn drop(&mut self) {
+        lock(&COVERING).remove(&self.0);
+    }
+}
+
+pub fn restores() -> u64 {
+    RESTORES.load(SeqCst)
+}
+
+pub fn is_unsettled() -> bool {
+    let taker = CUT_BY.load(SeqCst);
+    taker != 0 && taker != this_process()
+}
+
+/// The threads of a restored process run before it has taken its locks again.
+pub fn await_locks() {
+    while is_unsettled() {
+        cutting::without_interpreter(|| thread::sleep(cutting::TICK));
+    }
+}
+
+/// As [`cutting::take`], for a cut whose files are listed from now on. It does not count on the lock that is `released`.
+pub fn take_cut(released: Option<RawFd>) -> Outcome {
+    RELEASED.store(released.unwrap_or(-1), SeqCst);
+    let listings = LISTINGS.load(SeqCst);
+    let outcome = loop {
+        let outcome = cutting::take();
+        if !matches!(outcome, Outcome::Taken) || LISTINGS.load(SeqCst) != listings {
+            break outcome;
+        }
+    };
+    await_locks();
+    RELEASED.store(-1, SeqCst);
+    WAS_COVERED.store(matches!(outcome, Outcome::Taken), SeqCst);
+    outcome
+}
+
+pub fn go_without_cut() {
+    WAS_COVERED.store(false, SeqCst);
+    cutting::gate().inspect(|gate| gate.leave_behind());
+}
+
+/// Whether the last change had its cut.
+pub fn was_covered() -> bool {
+    WAS_COVERED.load(SeqCst) && cutting::has_begun()
+}
+
+pub fn has_changes() -> bool {
+    HAS_CHANGES.load(SeqCst)
+}
+
+pub fn take_change(inode: u64) -> bool {
+    lock(&CHANGED).remove(&inode)
+}
+
+/// Has a covered change made.
+pub fn change(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
+    let file = opened::borrow(descriptor);
+    let mark = |(size_bytes, date_ns): Stamp| {
+        let words = [*TOKEN, size_bytes, date_ns.cast_unsigned()].map(u64::to_le_bytes);
+        _ = fsetxattr(file, MARK, words.as_flattened(), XattrFlags::empty());
+    };
+    mark((UNDER_WAY, Clock::Wall.real_ns()));
+    let result = make();
+    opened::stamp_at(descriptor).map(mark);
+    if let (Ok(status), false, mut changed) = (fstat(file), opened::is_log(descriptor), lock(&CHANGED)) {
+        (changed.len() >= MAX_CHANGED).then(|| changed.pop_first());
+        changed.insert(status.st_ino);
+        HAS_CHANGES.store(true, SeqCst);
+    }
+    result
+}
+
+fn is_last_change_by(path: &Path, token: u64) -> Option<bool> {
+    let (stamp, mut mark) = (opened::stamp_of(&fs::metadata(path).ok()?), [[0; 8]; 3]);
+    getxattr(path, MARK, mark.as_flattened_mut()).ok()?;
+    let [maker, size_bytes, date_ns] = mark.map(u64::from_le_bytes);
+    let is_cut_short = size_bytes == UNDER_WAY && stamp.1 <= date_ns.cast_signed() + WRITE_BEGINS_WITHIN_NS;
+    Some(maker == token && (is_cut_short || stamp == (size_bytes, date_ns.cast_signed())))
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct CoveredChanges;
+
+#[pymethods]
+impl CoveredChanges {
+    #[staticmethod]
+    fn begin_cuts_by(begin: Py<PyAny>) {
+        cutting::BEGIN.get_or_init(|| begin);
+    }
+
+    #[staticmethod]
+    fn threads() -> Vec<libc::pthread_t> {
+        lock(&COVERING).iter().copied().collect()
+    }
+
+    #[staticmethod]
+    fn await_appends() {
+        super::await_appends();
+    }
+
+    #[staticmethod]
+    fn was_covered() -> bool {
+        was_covered()
+    }
+
+    #[staticmethod]
+    fn begin_cut() -> (u64, RawFd) {
+        CUT_BY.store(this_process(), SeqCst);
+        LISTINGS.fetch_add(1, SeqCst);
+        (*TOKEN, RELEASED.load(SeqCst))
+    }
+
+    #[staticmethod]
+    fn end_cut() {
+        RESTORES.fetch_add(is_unsettled().into(), SeqCst);
+        CUT_BY.store(0, SeqCst);
+    }
+
+    #[staticmethod]
+    fn is_last_change_by(path: PathBuf, token: u64) -> bool {
+        is_last_change_by(&path, token).unwrap_or(false)
+    }
+
+    #[staticmethod]
+    fn held_mutexes() -> Vec<usize> {
+        mutexes::held().map(|it| it.address()).collect()
+    }
+
+    #[staticmethod]
+    fn take_mutexes_again(ranges: Vec<(usize, usize)>) -> bool {
+        let is_shared = |it: &mutexes::Held| ranges.iter().any(|(start, end)| (*start..*end).contains(&it.address()));
+        // SAFETY: a thread has the mutex on its list, and the caller has found that memory mapped for writing.
+        mutexes::held().filter(is_shared).all(|it| unsafe { it.try_to_take() })
+    }
+}

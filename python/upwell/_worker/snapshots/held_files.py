@@ -1,0 +1,147 @@
+"""The files that a cut holds *in place*: those that are locked, or open for both reading and writing.
+
+Nothing is copied or undone. Each change to one is logged or has a cut ahead of it (`crates/python/src/files/covered.rs`),
+so the last cut agrees with the file. But locks die with their holder, and a library's memory describes the file that it
+had locked. So a cut is of no use once another process has written there.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import io
+import os
+import re
+import stat
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from upwell._native import CoveredChanges, Noise
+from upwell._worker.inputs import disks, handles, maps, owned
+from upwell._worker.snapshots import locked_files
+from upwell._worker.snapshots.locked_files import Identity, Lock
+
+_WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ \S+ \d+ +(.*)$", re.MULTILINE)
+
+
+class _File(NamedTuple):
+    descriptor: int
+    path: str
+    flags: int
+    locks: list[Lock]
+
+    @property
+    def is_updated(self) -> bool:
+        return self.flags & os.O_ACCMODE == os.O_RDWR
+
+
+class Expected(NamedTuple):
+    """What a restore must find."""
+
+    token: int
+    identities: dict[str, Identity | None]
+    stamps: dict[str, tuple[int, int] | None]
+    """Of those that no other process could write to."""
+    databases: list[str]
+    """Even a copy of one of these would not do, since SQLite knows its file by the inode."""
+
+    def check(self, rebuilt: list[str] | set[str]) -> None:
+        """Raises unless the cut can go on with them. Those that were `rebuilt` came from the cut itself."""
+        for path, identity in self.identities.items():
+            if path in rebuilt and path not in self.databases:
+                continue
+            if not _are_alike(Identity.of(path), identity):
+                raise OSError(f"{path} is not the file that it had open")
+            is_as_left = path not in self.stamps or self.stamps[path] == _stamp_of(path)
+            if not is_as_left and not CoveredChanges.is_last_change_by(path, self.token):
+                raise OSError(f"{path}, which it had locked, has been changed since")
+
+
+def _are_alike(one: Identity | None, other: Identity | None) -> bool:
+    """A server need not say when a file was made, even if its own disk does."""
+    return bool(one and other and (one == other or (one.inode == other.inode and not (one.born_ns and other.born_ns))))
+
+
+def _stamp_of(path: str) -> tuple[int, int] | None:
+    with contextlib.suppress(OSError):
+        status = os.stat(path)
+        return status.st_size, status.st_mtime_ns
+    return None
+
+
+def _open_files() -> Iterator[_File]:
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if descriptor > 2 and stat.S_ISREG((status := os.fstat(descriptor)).st_mode) and status.st_nlink:
+                if not (path := os.readlink(f"/proc/self/fd/{descriptor}")).startswith("/proc/"):
+                    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+                    yield _File(descriptor, path, flags, locked_files.locks_of(descriptor))
+
+
+def _writable_maps() -> list[tuple[str, tuple[int, int]]]:
+    with io.FileIO("/proc/self/maps") as table:
+        regions = _WRITABLE_MAP.findall(table.readall())
+    return [(os.fsdecode(name), (int(start, 16), int(end, 16))) for start, end, name in regions]
+
+
+class HeldFiles:
+    """As they are for one cut. Call `end` once that has been taken, or could not be."""
+
+    def __init__(self) -> None:
+        token, self._released = CoveredChanges.begin_cut()
+        # Without the net, nothing would go ahead of the next change.
+        self._files = list(_open_files()) if Noise.has_net() else []
+        updated = {it.path for it in self._files if it.is_updated}
+        mapped = [it for it in _writable_maps() if it[0] in updated] if updated else []
+        # Those who use a database share a table of its locks, which none of them counts on after a crash.
+        locked = {it.path for it in self._files if any(lock.length for lock in it.locks)} - maps.paths
+        self._tables = [it for it in mapped if it[0] in locked]
+        self._updated = updated - ({path for path, _ in mapped} - locked)
+        self.expected: Expected | None = None
+        if self._updated:
+            guarded = self._guarded()
+            databases = [it.path for it in self._files if it.is_updated and locked_files.is_database(it.descriptor)]
+            identities = {path: Identity.of(path) for path in sorted(self._updated | guarded)}
+            self.expected = Expected(token, identities, {path: _stamp_of(path) for path in guarded}, databases)
+
+    def _guarded(self) -> set[str]:
+        """What native code writes under an exclusive lock. A table of locks, or an empty file, stands for its folder."""
+        mutexes = CoveredChanges.held_mutexes() if self._tables else []
+        tables = {path for path, _ in self._tables}
+        locked = {path for path, span in self._tables if any(address in range(*span) for address in mutexes)}
+        for file in self._files:
+            if file.descriptor != self._released and any(lock.is_exclusive for lock in file.locks):
+                locked.add(file.path)
+        stems = tuple(os.path.dirname(it) + os.sep if it in tables or not os.path.getsize(it) else it for it in locked)
+        written = (it for it in self._files if it.flags & os.O_ACCMODE and not handles.find(it.descriptor))
+        return {it.path for it in written if it.path.startswith(stems)} - tables
+
+    def options(self) -> dict[str, Any]:
+        """For the capture."""
+        logs = {it.path for it in self._files if owned.is_log(it.flags)}
+        locked = [it.descriptor for it in self._files if it.locks]
+        return {"updated_files": sorted(self._updated | logs), "locked_fds": locked}
+
+    def check_locks(self) -> None:
+        """Other threads have run between the listing and the pause."""
+        if any(it.locks and locked_files.locks_of(it.descriptor) != it.locks for it in self._files):
+            raise InterruptedError("a thread was giving up a lock")
+
+    def come_back(self) -> None:
+        """In the restored process. Another may have had the locks since the check, so this may raise too."""
+        for file in self._files:
+            if owned.is_rebuilt(file.path) and (handle := handles.by_descriptor.get(file.descriptor)):
+                handle.note_reopening(is_gone=False)
+        if disks.is_debugging():
+            return
+        for file in self._files:
+            if file.descriptor != self._released:
+                locked_files.lock(file.path, file.descriptor, file.locks)
+        for path, span in self._tables:
+            locked_files.await_lock(path, lambda: CoveredChanges.take_mutexes_again([span]))  # noqa: B023
+        if self.expected:
+            self.expected.check(owned.rebuilt | owned.displaced.keys())
+
+    @staticmethod
+    def end() -> None:
+        CoveredChanges.end_cut()
