@@ -463,7 +463,7 @@ class CoveredChanges:
 
     @staticmethod
     def begin_cut() -> tuple[int, int]:
-        """Ahead of a listing of the files. The process's token, and the descriptor that is giving up its locks, or -1."""
+        """Ahead of listing the files. The process's token, and the descriptor that is giving up its locks, or -1."""
 
     @staticmethod
     def end_cut() -> None:
@@ -515,7 +515,7 @@ class OwnFiles:
 
     @staticmethod
     def set_rebuilt(places: list[str]) -> None:
-        """A restore has made these again, so native code's logged changes to them and within them are made again too."""
+        """A restore has made these again, so native code's logged changes to and within them are made again too."""
 
     @staticmethod
     def take_written() -> list[str]:

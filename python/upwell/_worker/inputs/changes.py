@@ -233,6 +233,8 @@ class _Change:
 
     def _note_products(self, intent: _Intent | None, target: str | None) -> None:
         """It has been made, by this attempt or on this disk."""
+        if not intent and self._name in ("mkdir", "makedirs"):  # It was there already, but may not be on the next disk.
+            owned.note(self._path)
         if not intent or not target:
             return
         for folder in intent.missing_folders:

@@ -29,9 +29,16 @@ class Dice:
     """In place of SQLite's `random()` and `randomblob()`. Its seed is drawn when first needed, and so is recorded."""
 
     generator: random.Random | None = None
+    seed: int | None = None
+    """A statement on a file runs unrecorded, so it has its own, which is logged with it. 0 until that is drawn."""
+
+    def begin_statement(self, seed: int) -> None:
+        self.generator, self.seed = None, seed
 
     def blob(self, size: Any) -> bytes:
-        self.generator = self.generator or random.Random()
+        if self.seed == 0:
+            self.seed = random.SystemRandom().getrandbits(128)
+        self.generator = self.generator or random.Random(self.seed)
         return self.generator.randbytes(max(int(size or 0), 1))
 
     def integer(self) -> int:

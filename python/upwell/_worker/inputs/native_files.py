@@ -13,7 +13,7 @@ from typing import Any
 from upwell._native import Noise
 from upwell._recording import Excuse, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import disks, files, native_reads, outside, questions, sites
+from upwell._worker.inputs import disks, files, native_reads, outside, owned, questions, sites
 from upwell._worker.inputs.sites import Author
 
 _READERS = {
@@ -57,7 +57,7 @@ def _reading(real: Any, name: str) -> Any:
             return real(*args, **keywords)
         if past is None:
             with _reading_on(name):
-                return real(*args, **keywords)
+                return real(*args[:place], owned.follow(args[place], path), *args[place + 1 :], **keywords)
         with _copy_of(path, past) as copy, _reading_on(name):
             return real(*args[:place], copy, *args[place + 1 :], **keywords)
 

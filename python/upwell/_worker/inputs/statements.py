@@ -74,6 +74,8 @@ class Outcome(NamedTuple):
     drawn: int = 0
     """How many rows were taken from an iterator."""
     copied: Sequence[temporary_tables.Rows] = ()
+    seed: int = 0
+    """Of its `random()`, if it has used that."""
 
 
 class Failure:
@@ -203,10 +205,12 @@ class Session:
         self.go_live(connection)
         cursor, before, owner = _sqlite3.Cursor(connection), connection.total_changes, threading.get_ident()
         count, drawn, outcome = 0, 0, Outcome([], disk=self.disk, checksum=checksum)
+        (dice := connection._setup.dice).begin_statement(0)
 
         def log() -> None:
             changes, is_open = connection.total_changes - before, _is_in_transaction(connection)
-            found.end(outcome._replace(rowcount=count, changes=changes, in_transaction=is_open, drawn=drawn))
+            ended = outcome._replace(rowcount=count, changes=changes, in_transaction=is_open)
+            found.end(ended._replace(drawn=drawn, seed=dice.seed))
 
         self._batches[owner] = log
         try:
@@ -240,7 +244,8 @@ class Session:
             _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
         return request, checksum
 
-    def _execute(self, connection: Any, statement: Statement) -> tuple[Outcome, Any]:
+    def _execute(self, connection: Any, statement: Statement, seed: int = 0) -> tuple[Outcome, Any]:
+        (dice := connection._setup.dice).begin_statement(seed)
         method, text, parameters = statement
         before, cursor, outcome = connection.total_changes, None, Outcome()
         try:
@@ -259,7 +264,7 @@ class Session:
             method in ("commit", "rollback") and not outcome.error
         )  # `autocommit=False` begins the next at once.
         state = _is_in_transaction(connection) and not has_ended, connection.total_changes - before, self.disk
-        return Outcome(*outcome[:6], *state), cursor if outcome.has_more else None
+        return Outcome(*outcome[:6], *state)._replace(seed=dice.seed), cursor if outcome.has_more else None
 
     def more_rows(
         self, connection: Any, frame: FrameType | None, query: Statement, cursor: Any, last: Any, count: int
@@ -284,7 +289,7 @@ class Session:
         if self._is_gone or owned.is_redone(self.path, outcome.disk):
             with unrecorded():
                 if not (outcome.error and _is_busy(outcome.error)):
-                    self._execute(connection, statement)
+                    self._execute(connection, statement, outcome.seed)
             return
         if statement.method != "backup":
             statement = statement._replace(parameters=_fixed(statement.parameters))
@@ -298,7 +303,7 @@ class Session:
                 _sqlite3.Connection.rollback(connection)
                 for each, past in held if statement.verb != "rollback" and not outcome.error else ():
                     for part in filter(self._is_private, _parts_of(each)):
-                        self.skipped_changes -= self._execute(connection, part)[0].changes
+                        self.skipped_changes -= self._execute(connection, part, past.seed)[0].changes
                     before = connection.total_changes
                     for rows in past.copied:
                         temporary_tables.put_back(connection, rows)
@@ -342,7 +347,7 @@ class Session:
         """Returns whether it came out the same."""
         if past.error and _is_busy(past.error):
             return True
-        now, _ = self._execute(connection, statement)
+        now, _ = self._execute(connection, statement, past.seed)
         self.skipped_changes -= past.changes
         if now.error and _is_busy(now.error):
             _sqlite3.Connection.rollback(connection)

@@ -1,6 +1,6 @@
 """The files that a cut holds *in place*: those that are locked, or open for both reading and writing.
 
-Nothing is copied or undone. Each change to one is logged or has a cut ahead of it (`crates/python/src/files/covered.rs`),
+Nothing is copied or undone. Each change to one is logged or has a cut ahead of it (`files/covered.rs`),
 so the last cut agrees with the file. But locks die with their holder, and a library's memory describes the file that it
 had locked. So a cut is of no use once another process has written there.
 """
@@ -72,10 +72,9 @@ def _stamp_of(path: str) -> tuple[int, int] | None:
 def _open_files() -> Iterator[_File]:
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
-            if descriptor > 2 and stat.S_ISREG((status := os.fstat(descriptor)).st_mode) and status.st_nlink:
-                if not (path := os.readlink(f"/proc/self/fd/{descriptor}")).startswith("/proc/"):
-                    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
-                    yield _File(descriptor, path, flags, locked_files.locks_of(descriptor))
+            is_file = descriptor > 2 and stat.S_ISREG((status := os.fstat(descriptor)).st_mode) and status.st_nlink
+            if is_file and not (path := os.readlink(f"/proc/self/fd/{descriptor}")).startswith("/proc/"):
+                yield _File(descriptor, path, fcntl.fcntl(descriptor, fcntl.F_GETFL), locked_files.locks_of(descriptor))
 
 
 def _writable_maps() -> list[tuple[str, tuple[int, int]]]:
