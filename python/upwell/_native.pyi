@@ -741,6 +741,10 @@ class Recorder:
         """Sends the step's inputs so far to the log, and `waits` until they would outlive its machine."""
 
     @staticmethod
+    def send() -> None:
+        """As a `save` that does not wait, and that asks for no cut."""
+
+    @staticmethod
     def confirm_past() -> None:
         """Waits until what earlier attempts recorded would outlive this machine."""
 

@@ -34,6 +34,8 @@ pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
+pub fn mark_as_closed(_descriptor: i32) {}
+
 pub fn mark_as_output(_descriptor: i32) {}
 
 pub fn adopt_thread() {}

@@ -286,7 +286,8 @@ impl<'a> Recorder<'a> {
         crate::Gate(session).await_release(host)
     }
 
-    fn save_tape(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
+    /// The same for a change whose cut is another's to see to.
+    pub fn save_tape(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
         let Some(Session { author, .. }) = self.session() else { return Ok(()) };
         let mut state = author.exchange.open()?;
         let (id, number) = if OwnTape::is_mounted() {

@@ -53,6 +53,11 @@ pub fn mark_as_recorded(descriptor: c_int, with_writes: bool) {
     mark(descriptor as usize, if with_writes { Rewritten } else { Recorded });
 }
 
+/// For an observer that answers a `close` itself.
+pub fn mark_as_closed(descriptor: c_int) {
+    mark(descriptor as usize, Unknown);
+}
+
 /// Whether a replay may as well write there again.
 pub fn is_accounted_for(descriptor: c_int) -> bool {
     !matches!(kind_of(descriptor as usize), Unknown | Recorded)

@@ -184,8 +184,8 @@ pub fn handle(call: &Syscall) -> Option<i64> {
         let mut budget = TURN.lock().unwrap_or_else(PoisonError::into_inner);
         let make = change.cover(call, &mut budget, || true)?;
         upwell_interpose::note(call);
-        // The net must see a descriptor close.
-        (call.number != SYS_close).then(make)
+        (call.number == SYS_close).then(|| upwell_interpose::mark_as_closed(call.arguments[0] as RawFd));
+        Some(make())
     })
 }
 

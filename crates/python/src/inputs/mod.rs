@@ -187,6 +187,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn send(py: Python) -> PyResult<()> {
+        recorder().map_or(Ok(()), |it| it.save_tape(&Interpreter::new(py), false, false)).or_raise()
+    }
+
+    #[staticmethod]
     fn confirm_past(py: Python) -> PyResult<()> {
         crate::files::await_appends();
         recorder().map_or(Ok(()), |it| it.confirm_past(&Interpreter::new(py))).or_raise()

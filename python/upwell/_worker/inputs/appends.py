@@ -1,7 +1,8 @@
 """Appends by a library's thread that has outlived the step which started it, as TensorBoard's writer has.
 
-It has no tape, but a replay of the actor's calls hands it the same again. So what it appends to a file is one stream of
-bytes, and the file says how far the actor's attempts have come in that. A recovered actor leaves out what is there.
+It has no tape, so its appends wait for cuts. If the actor must be replayed all the same, its calls hand the thread the
+same again. So what that appends to a file is one stream of bytes, and the file says how far the actor's attempts have
+come in that. A recovered actor leaves out what is there.
 """
 
 from __future__ import annotations
@@ -71,8 +72,8 @@ def append(descriptor: int, path: str, data: Any) -> int:
     actor = process.actor
     if actor is None or actor.keeps_no_history() or (path not in _streams and len(_streams) >= _MAX_STREAMS):
         return write(descriptor, data)
-    if not CoveredChanges.was_covered():
-        _each_running(Recorder.save)  # The bytes may rest on what they have read, such as the time.
+    # The bytes may rest on what they have read, such as the time. A cut ahead of them will save what has been sent.
+    _each_running(Recorder.send if CoveredChanges.was_covered() else Recorder.save)
     with unrecorded():
         name = f"user.upwell.appended.{_stream_name or owned.job_name()}"
         stream = _streams.get(path) or _streams.setdefault(path, _Stream())

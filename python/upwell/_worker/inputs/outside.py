@@ -52,6 +52,7 @@ _bytes_read = _saves = 0
 _is_unrecorded = False
 restores = 0
 """How often this process has gone on from a cut."""
+is_cut_in_reserve = False
 
 
 class _Begun(NamedTuple):
@@ -244,7 +245,8 @@ def note_stray_change() -> None:
     """For a stand-in. A replay of a plain actor's calls would have such a thread make its changes again, so the next
     reply is given a checkpoint. So it is if the thread still has a tape, since it may go on from there without one."""
     actor = process.actor
-    if actor and not actor.overlap and ((is_stray() and not CoveredChanges.was_covered()) or _is_librarys_branch()):
+    is_covered = CoveredChanges.was_covered() and not is_cut_in_reserve
+    if actor and not actor.overlap and ((is_stray() and not is_covered) or _is_librarys_branch()):
         Noise.note()
 
 

@@ -127,8 +127,6 @@ class Cuts:
         """Ahead of a change to a file that no tape has. Returns whether a cut may go ahead of that."""
         if not (self.task and self.task.max_retries == 0):
             self.begin(is_needed=True)
-            self._wake()
-            self._arm_again()
         return self._attachment is not None if self.task or hasattr(process.actor, "settings") else None
 
     def _cover(self, waits: bool) -> None:
@@ -319,7 +317,7 @@ class Cuts:
             self._links + 1,
         )
         link: Any = CHAIN_TAG, [pickle.dumps(header) if is_base or header != self._header else b""], state, refs
-        self._header = header
+        self._header, outside.is_cut_in_reserve = header, self._is_reserve
         if not self.gate.send(link, is_base=is_base, is_reserve=self._is_reserve):
             raise _LeftToHistory("its node has not kept the last one")
 

@@ -104,7 +104,7 @@ class HeldFiles:
             self.expected = Expected(token, identities, {path: _stamp_of(path) for path in guarded}, databases)
 
     def _guarded(self) -> set[str]:
-        """What native code writes under an exclusive lock. A table of locks, or an empty file, stands for its folder."""
+        """What native code writes under an exclusive lock. A lock table, or an empty file, stands for its folder."""
         mutexes = CoveredChanges.held_mutexes() if self._tables else []
         tables = {path for path, _ in self._tables}
         locked = {path for path, span in self._tables if any(address in range(*span) for address in mutexes)}
