@@ -462,6 +462,10 @@ class CoveredChanges:
         """Whether the last had its cut."""
 
     @staticmethod
+    def has_any() -> bool:
+        """Whether the job has made one that a replay would repeat, but for appends to logs."""
+
+    @staticmethod
     def begin_cut() -> tuple[int, int]:
         """Ahead of listing the files. The process's token, and the descriptor that is giving up its locks, or -1."""
 

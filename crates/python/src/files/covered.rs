@@ -163,10 +163,12 @@ fn is_unrecorded() -> bool {
     }
 }
 
-/// For changes that have been made, and that the tape no longer answers for. Returns whether a cut does.
-pub fn cover_past() -> bool {
-    let may_wait = !upwell_interpose::is_claimed() && cutting::is_possible();
-    may_wait && matches!(cutting::without_interpreter(cutting::take), Outcome::Taken)
+/// For changes that have been made, and that the tape no longer answers for.
+pub fn cover_past() {
+    if !upwell_interpose::is_claimed() && cutting::is_possible() {
+        held::note_changes();
+        cutting::without_interpreter(cutting::take);
+    }
 }
 
 /// For a call that no stand-in and no tape has. The result, unless it is to be made as any other is.

@@ -109,6 +109,15 @@ pub fn was_covered() -> bool {
     WAS_COVERED.load(SeqCst) && cutting::has_begun()
 }
 
+pub fn end_task() {
+    HAS_CHANGES.store(false, SeqCst);
+}
+
+pub fn note_changes() {
+    HAS_CHANGES.store(true, SeqCst);
+}
+
+/// Whether the job has made any that a replay would repeat, but for appends to logs.
 pub fn has_changes() -> bool {
     HAS_CHANGES.load(SeqCst)
 }
@@ -130,7 +139,7 @@ pub fn change(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
     if let (Ok(status), false, mut changed) = (fstat(file), opened::is_log(descriptor), lock(&CHANGED)) {
         (changed.len() >= MAX_CHANGED).then(|| changed.pop_first());
         changed.insert(status.st_ino);
-        HAS_CHANGES.store(true, SeqCst);
+        note_changes();
     }
     result
 }
@@ -166,6 +175,11 @@ impl CoveredChanges {
     #[staticmethod]
     fn was_covered() -> bool {
         was_covered()
+    }
+
+    #[staticmethod]
+    fn has_any() -> bool {
+        has_changes()
     }
 
     #[staticmethod]

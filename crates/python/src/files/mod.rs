@@ -4,7 +4,7 @@
 mod calls;
 #[cfg(target_arch = "x86_64")]
 mod covered;
-mod cutting;
+pub mod cutting;
 #[cfg(target_arch = "x86_64")]
 mod deferred;
 mod displaced;
@@ -188,6 +188,7 @@ impl OwnFiles {
         notes::take();
         native::end_task();
         cutting::end_task();
+        held::end_task();
         if displaced::has_any() {
             displaced::set(BTreeMap::new());
         }

@@ -20,7 +20,7 @@ use upwell_protocol::TaskId;
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::sessions::{self, FAILED, Past, Session, Step};
 use super::tape::{Tape, fill};
-use super::{displaced, opened};
+use super::{displaced, held, opened};
 
 /// The branch, and the site, of the entry which says that a step is unlogged.
 const UNLOGGED: u64 = 0x756e_6c6f_6767_6564;
@@ -118,7 +118,8 @@ fn stop_logging(step: Option<TaskId>) {
         tape.as_branch(UNLOGGED, || {
             tape.record(Site(UNLOGGED), &Entry::Unlogged);
             // A replay would now make its logged changes again.
-            _ = (has_written && super::covered::cover_past()) || tape.save();
+            has_written.then(super::covered::cover_past);
+            tape.save_by_next_change();
         });
     }
 }
@@ -299,11 +300,12 @@ fn open(tape: Tape, call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
     if found.as_ref().is_some_and(|it| !it.is_file()) || (!is_writable && !has_room_for_reads(tape)) {
         return (note_unlogged_use(path), None).1;
     }
-    let is_made = was_there == Some(false) && found.is_some();
+    let (mut is_made, restores) = (was_there == Some(false) && found.is_some(), held::restores());
     let is_new = flags & libc::O_TRUNC != 0 || (flags & libc::O_CREAT != 0 && (found.is_none() || is_made));
     if is_new && !begin(tape, site, (call.number, [0; 3]), path, was_there.is_some()) {
         return Some(FAILED);
     }
+    is_made |= held::restores() != restores && found.is_none();
     let call = if is_made { calls::without_exclusion(call) } else { *call };
     let result = calls::perform(&call);
     let Some(metadata) = fs::metadata(format!("/proc/thread-self/fd/{result}")).ok().filter(|_| result >= 0) else {
@@ -365,9 +367,11 @@ fn change(tape: Tape, call: &Syscall, paths: &[PathBuf]) -> Option<i64> {
     if source.is_dir() {
         return (stop_logging(Some(tape.step)), None).1; // The files in it are known by their paths.
     }
+    let (is_there, restores) = (source.symlink_metadata().is_ok(), held::restores());
     if !begin(tape, site, (call.number, [0; 3]), source, was_there.is_some()) {
         return Some(FAILED);
     }
+    let was_there = was_there.or((held::restores() != restores).then_some(is_there));
     let is_made = was_there == Some(true) && source.symlink_metadata().is_err();
     let result = if is_made { 0 } else { calls::perform(call) };
     if tape.is_durable() {

@@ -21,6 +21,7 @@ use upwell_interpose::Syscall;
 use super::calls::{self, ByDescriptor};
 use super::opened::{borrow, link_to, stamp_at};
 use super::tape::{Tape, fill};
+use super::{cutting, held};
 
 /// Has the file's stamp after a session's latest change, whose outcome is saved only with the next.
 const LAST_CHANGE: &str = "user.upwell.last_change";
@@ -267,9 +268,7 @@ impl Session {
                 Some(Step::Answer(result))
             }
             Entry::Begun(logged, stamp) if matches(logged) => {
-                let is_append = kind == ByDescriptor::Write && self.flags & libc::O_APPEND != 0;
-                let is_made =
-                    is_append && stamp.is_some_and(|(size_bytes, _)| has_from(self.descriptor, size_bytes, call));
+                let is_made = self.has_appended(call, *stamp);
                 self.past.clear();
                 is_made.then(|| {
                     _ = rustix::fs::seek(borrow(self.descriptor), rustix::fs::SeekFrom::End(0));
@@ -286,15 +285,23 @@ impl Session {
         }
     }
 
+    fn has_appended(&self, call: &Syscall, before: Option<Stamp>) -> bool {
+        let is_append = calls::by_descriptor(call) == ByDescriptor::Write && self.flags & libc::O_APPEND != 0;
+        is_append && before.is_some_and(|(size_bytes, _)| has_from(self.descriptor, size_bytes, call))
+    }
+
     fn perform(&mut self, call: &Syscall, kind: ByDescriptor, request: Request, is_tape_large: bool) -> Step {
         let (file, site) = (borrow(self.descriptor), Site(self.token));
         match kind {
             ByDescriptor::Write | ByDescriptor::Change => {
-                self.tape.record(site, &Entry::Begun(request, stamp_at(self.descriptor)));
+                let (stamp, restores) = (stamp_at(self.descriptor), held::restores());
+                self.tape.record(site, &Entry::Begun(request, stamp));
                 if !self.tape.save() {
                     return Step::Answer(FAILED);
                 }
-                let result = calls::perform(call);
+                let is_made = held::restores() != restores && self.has_appended(call, stamp);
+                let make = || if is_made { calls::written_bytes(call) as i64 } else { calls::perform(call) };
+                let result = if cutting::has_begun() { held::change(self.descriptor, make) } else { make() };
                 if let Some(stamp) = stamp_at(self.descriptor).filter(|_| !self.only_appends()) {
                     _ = fsetxattr(file, LAST_CHANGE, &self.mark_of(stamp), XattrFlags::empty());
                 }

@@ -8,6 +8,8 @@ use upwell_files::entries::{Entry, Output};
 use upwell_protocol::TaskId;
 use upwell_protocol::session::{Branch, PutKind};
 
+use super::{cutting, held};
+
 /// What is larger goes to the object store.
 const INLINE_BYTES: usize = 32 << 10;
 
@@ -58,7 +60,19 @@ impl Tape {
     /// Returns whether all is saved. If not, this attempt is no longer the step's, and must change nothing.
     #[must_use]
     pub fn save(self) -> bool {
-        self.recorder.save(&self, true, false).is_ok()
+        if !cutting::has_begun() {
+            return self.recorder.save(&self, true, false).is_ok();
+        }
+        // A replay would repeat its covered changes, so the job keeps to its cuts.
+        let _covering = held::Covering::begin();
+        let is_saved = self.recorder.save_with_cut(&self, true, false).is_ok();
+        held::await_locks();
+        is_saved
+    }
+
+    /// For an entry that matters only once another change follows.
+    pub fn save_by_next_change(self) {
+        _ = if cutting::has_begun() { self.recorder.save_tape(&self, false, false).is_ok() } else { self.save() };
     }
 
     #[must_use]
@@ -92,13 +106,7 @@ impl Tape {
 /// A library may hold the interpreter's lock as it writes, and count on that. But no cut can be taken without it.
 impl Host for Tape {
     fn block<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
-        // SAFETY: the lock is given up only by a thread that has it, and is taken again before any Python is touched.
-        unsafe {
-            let thread = (ffi::PyGILState_Check() != 0 && self.recorder.awaits_cut()).then(|| ffi::PyEval_SaveThread());
-            let outcome = work();
-            thread.inspect(|thread| ffi::PyEval_RestoreThread(*thread));
-            outcome
-        }
+        if self.recorder.awaits_cut() { cutting::without_interpreter(work) } else { work() }
     }
 
     /// So that it looks again.

@@ -19,6 +19,7 @@ pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
 pub use self::identities::{hash_none_by_constant, number_plain_objects};
 pub use self::stand_in::{GeneratorGuard, StandIn, reclaim_generators};
+use crate::files::cutting;
 use crate::host::{Interpreter, OrRaise};
 use crate::refs::id_bytes;
 
@@ -36,7 +37,8 @@ pub fn read_native_clock(Reading { site, now_ns, is_in_a_row }: Reading) -> i64 
 pub fn await_saved_order() {
     if let Some(session) = WORKER.get().filter(|_| !upwell_interpose::is_in_handler()) {
         // SAFETY: it only compares the thread's state with the current one.
-        client::Worker(session).await_saved_order(unsafe { pyo3::ffi::PyGILState_Check() } != 0);
+        let wait = || client::Worker(session).await_saved_order(unsafe { pyo3::ffi::PyGILState_Check() } != 0);
+        if cutting::has_begun() { cutting::without_interpreter(wait) } else { wait() }
     }
 }
 

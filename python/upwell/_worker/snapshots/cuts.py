@@ -311,6 +311,7 @@ class Cuts:
 
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
         self._held.check_locks()
+        self._is_reserve &= not CoveredChanges.has_any()
         made.sync(made.unsynced())  # No replay will make them again.
         header, self._links = (
             header._replace(requirements=self._requirements, reference=self._reference, held=self._held.expected),
