@@ -26,7 +26,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Membership.** [Councils of voters](councils.md) · [old disks](old-disks.md) · [failure detection](failure-detection.md) · [where copies go](copysets.md) ·
 [broken links](broken-links.md) · [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
 
-**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
+**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [deltas of one](cuts.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
@@ -133,7 +133,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F120](bugs/F120-unbuffered-file-crashed-the-worker.md): on Python 3.12 and later, an unbuffered file crashed its worker.
 - [F121](bugs/F121-thawed-append-after-its-save.md): a thawed machine made the append that it had been waiting to make. **Still open, in whole or in part.**
 - [F122](bugs/F122-native-reads-unnoticed.md): a native read went unnoticed beside an import, by a map or in a library's thread.
-- [F123](bugs/F123-thread-of-a-library-wrote-again.md): what a library's thread had written for an actor's calls was written again. **Still open, in whole or in part.**
+- [F123](bugs/F123-thread-of-a-library-wrote-again.md): what a library's thread had written for an actor's calls was written again.
 - [F124](bugs/F124-map-on-a-lost-disk.md): an actor died for good if its memory map was on its machine's own disk.
 - [F125](bugs/F125-reboot-empties-temporary-folder.md): a replay did not make its files again in a temporary folder that a reboot had emptied.
 - [F174](bugs/F174-replay-copied-through-a-link.md): a replay copied a newer folder over an archived one.
@@ -154,7 +154,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F570](bugs/F570-replay-wrote-to-anothers-file.md): a replay wrote to another machine's own file. **Still open, in whole or in part.**
 - [F571](bugs/F571-images-copied-a-shared-log.md): each image had a copy of a log that others shared.
 - [F572](bugs/F572-bind-mounts-look-alike.md): a job's files were not put back on another bind mount of the same file system.
-- [F600](bugs/F600-own-folder-and-a-shared-file.md): a task with a folder on a lost disk adds an episode twice. **Still open, in whole or in part.**
+- [F600](bugs/F600-own-folder-and-a-shared-file.md): a task with a folder on a lost disk adds an episode twice.
+- [F690](bugs/F690-rebuilt-files-differ.md): a job's files were not as it had left them, on its next machine.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -201,7 +202,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K9](bugs/K9-alarm-swallowed.md): the snapshot code swallowed what a signal handler raised.
 - [K10](bugs/K10-writer-known-by-its-id.md): an actor stopped taking images.
 - [K11](bugs/K11-actors-on-real-libraries.md): ordinary open files and connections kept an actor from having images.
-- [K12](bugs/K12-library-keeps-a-locked-file.md): an actor whose library keeps a locked file died in its replay. **Still open, in whole or in part.**
+- [K12](bugs/K12-library-keeps-a-locked-file.md): an actor whose library keeps a locked file died in its replay.
 - [K13](bugs/K13-async-actor-on-a-socket.md) · [K512](bugs/K512-image-stays-under-way.md): an async actor that read a socket died in its replay. **Still open, in whole or in part.**
 - [K14](bugs/K14-first-write-took-an-image.md): an actor's first write to a file made its reply wait for an image.
 - [K20](bugs/K20-trial-kept-a-lock.md): the trial of an image kept the actor's locks.

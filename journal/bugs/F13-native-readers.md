@@ -31,3 +31,5 @@ No savepoint can close that gap. The file would have to be put back as it was, a
 
 **The later fix.** What a step's own thread does natively is [on the tape](../native-files.md) (`h5py_appends_through_kills.py`). That also ends a race in `native_code_appends_between_pauses.py`: a savepoint that took longer than the pause between two appends put off the next.
 DuckDB and LMDB in a task are still open (`task_adds_to_databases_twice.py`).
+
+**Those now have [a cut ahead of each write](../covered-changes.md)** (`unlogged_writes_are_made_once.py`). What is left is a job that can have no cut (`task_with_no_cuts_adds_rows_twice.py`), or that has waited too long for them.

@@ -11,3 +11,5 @@ was also right when its machine died 0.2 s after an episode, so the death must c
 **Still open.** `tests/bugs/commands/task_with_own_folder_adds_an_episode_twice.py` shows it. No fix has been tried.
 
 **A likely cause.** A restore that rebuilds any file, even a folder, ends native logging for the whole job (`own_files.go_on`), so the episode after the savepoint is written for real. Only the rebuilt paths need that.
+
+**The later fix.** That was the cause. Only the rebuilt paths are now written for real.

@@ -46,3 +46,5 @@ The other process's writes stay, but the actor is ended, in these cases.
 A replay on a private copy was tried: in place of ending the actor, the restore put files in memory behind its descriptors, and left the real ones alone. `lender_unlocks_and_dies.py` then passed.
 But an actor with DuckDB, whose file another process had added a row to, replied that it had added its own, and removed the real journal by name as it closed. The file then had no table at all.
 Without the copy the actor is ended, and both earlier rows stay. To hide the names too would still lose, in silence, whatever the replay wrote past the point of the death. So it was not kept.
+
+**The later fix.** [A cut goes ahead of unlocking or closing the file](../covered-changes.md), which ends the last two cases. The first is left: `waiter_takes_a_dead_actors_lock.py`.

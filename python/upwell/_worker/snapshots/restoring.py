@@ -115,6 +115,8 @@ def _fetch(session: Session, header: Header) -> tuple[list[Any], list[Any], Orig
         return bases, deltas, None
     indexes = {name: _native.image_index(image).index for name, image in zip(names, bases, strict=True)}
     return bases, deltas, Origin(indexes, header.deltas, header.requirements)
+
+
 def _check_held_files(header: Header, files: own_files.Outcome | None) -> None:
     """If this raises, the job falls back on its history."""
     try:

@@ -370,7 +370,7 @@ class Snapshotter:
         first_after_s = 0 if is_chosen else _FIRST_BETWEEN_CALLS_S if is_marked else _FIRST_IN_A_STEP_S
         with signals.deferred(), unrecorded():
             is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
-            if actor and not self._is_busy() and self.locked_files.has_let_go():
+            if actor and not (self._is_busy() or CoveredChanges.was_covered()) and self.locked_files.has_let_go():
                 is_due = actor.has_images_with_replies()  # An earlier image would undo what others write from now on.
         if is_due:
             moments.at_next(sys._getframe().f_back, lambda: self._interrupt(run))
