@@ -80,13 +80,6 @@ PyTorch 9 and DuckDB 35. Sleeping threads and a loop came through 31 kills of no
 A listener is bound again, with its options and its file's mode, and a restore is refused while a living process has the address. A connection gives what had arrived, and is then reset, or ends if its peer had closed it.
 A pair that cannot be joined again as it was is declined. A socket's membership of multicast groups is lost, and nothing sees that. Ordinary images still decline sockets, since a replay may do better than a reset, and so far cuts hold only [a server's](bugs/K13-async-actor-on-a-socket.md#servers).
 
-## Children: not built
+## Children
 
-A process with a child, or with a pipe whose other end another process has, is declined, and is replayed as before. What a tree would take:
-
-- Stopping a child that has run another program takes `ptrace`, and reading its signal handlers takes calls that are injected into it.
-- Its ID must not change. The parent has it in memory, `multiprocessing` checks its own, and PyTorch's loaders end when their parent's changes. Without privileges only a new user and PID namespace can choose IDs, with the worker inside
-  it too, and Docker refuses that by default.
-- An image of the tree would only shorten replays. For a child's writes to happen once, its calls must be caught, and wait for a cut of the whole tree.
-
-So [Weights & Biases](bugs/F510-wandb-run-is-left-empty.md) has an adapter instead.
+At first a process with a child was declined, and we took a namespace to be the only way to keep its ID. [They are held now](process-trees.md), without one.

@@ -83,7 +83,7 @@ its own disk. Now one of up to 64 MB is stored as pages, and is made anew where 
 
 ## What an image declines, and what it cannot know
 
-It declines by name a GPU, a child process, a POSIX timer, a thread that blocks even that signal, a socket or pipe that leads out of the process, a
+It declines by name a GPU, a child process ([no longer](process-trees.md)), a POSIX timer, a thread that blocks even that signal, a socket or pipe that leads out of the process, a
 file that is locked, deleted or open for both reading and writing, a device with state, and memory that others may write.
 
 These are not detected:

@@ -77,6 +77,12 @@ class Leftovers:
     @staticmethod
     def release_all_but(commands: list[int]) -> None: ...
     @staticmethod
+    def is_tree_whole(is_thorough: bool) -> bool: ...
+    @staticmethod
+    def mark_restored(known_pid: int, number: int) -> None: ...
+    @staticmethod
+    def release_restored() -> None: ...
+    @staticmethod
     def sweep() -> None:
         """Kills what dead workers have left on this machine, and waits for it to end."""
     @staticmethod
@@ -621,6 +627,9 @@ class Noise:
     def set_holds_lock(holds: bool) -> None:
         """While it does, the listener for updates hears of each file that native code closes, locks or removes."""
 
+    @staticmethod
+    def present_child(known: int) -> int:
+        """The PID of the restored descendant that had this one, or else the same."""
     @staticmethod
     def note_former_pid(pid: int) -> None:
         """It then stands for this process where native code signals it, or opens a file of its in `/proc`."""

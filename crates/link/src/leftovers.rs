@@ -84,6 +84,44 @@ pub fn release(worker: Pid, spared: Spared) {
     repeat(|pid, mark| pid != worker && is_spared(pid, mark) && set_limit(pid, libc::RLIM_INFINITY));
 }
 
+/// Whether this worker's descendants are just the processes that would end with it, so that its image may hold them.
+/// Only if it `is_thorough` does it look for those that have left its tree, as a daemon does.
+pub fn is_tree_whole(is_thorough: bool) -> bool {
+    let (Some(own), worker) = (Mark::own(), getpid()) else { return true };
+    let is_own = |pid| Mark::of(pid).is_some_and(|mark| mark.is_kin_of(own));
+    let mut is_whole = children_of(worker).all(|child| is_own(child) || is_janitor(child) || !is_running(child));
+    if is_thorough {
+        repeat(|pid, mark| {
+            let mut ancestors = std::iter::successors(Some(pid), |pid| parent_of(*pid));
+            is_whole &= !mark.is_kin_of(own) || ancestors.any(|it| it == worker) || !is_running(pid);
+            false
+        });
+    }
+    is_whole
+}
+
+/// For a restored child of this worker, and all that it has started.
+pub fn mark_command(child: Pid, number: u64) {
+    Mark::own().inspect(|own| _ = set_limit(child, own.for_command(number).0));
+    children_of(child).for_each(|grandchild| mark_command(grandchild, number));
+}
+
+fn children_of(pid: Pid) -> impl Iterator<Item = Pid> {
+    let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten().flatten();
+    let lists = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
+    lists.flat_map(|list| list.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)).collect::<Vec<_>>())
+}
+
+fn parent_of(pid: Pid) -> Option<Pid> {
+    Pid::from_raw(stat_of(pid).split_whitespace().nth(1)?.parse().ok()?)
+}
+
+/// The fields that follow its name.
+fn stat_of(pid: Pid) -> String {
+    let stat = fs::read(format!("/proc/{}/stat", pid.as_raw_pid())).unwrap_or_default();
+    String::from_utf8_lossy(&stat).rsplit(')').next().unwrap_or_default().into()
+}
+
 /// Kills every leftover on this machine, and waits for them. The workers of the `doomed` process group count as dead.
 pub fn sweep(doomed: Option<Pid>) {
     let is_alive = |mark: Mark| {
@@ -120,9 +158,8 @@ fn repeat(mut act: impl FnMut(Pid, Mark) -> bool) {
 /// A process whose main thread has ended looks like a zombie while its other threads run.
 fn is_running(pid: Pid) -> bool {
     const THREADS_AFTER_STATE: usize = 16;
-    let stat = fs::read(format!("/proc/{}/stat", pid.as_raw_pid())).unwrap_or_default();
-    let stat = String::from_utf8_lossy(&stat);
-    let mut fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    let stat = stat_of(pid);
+    let mut fields = stat.split_whitespace();
     fields.next().is_some_and(|state| !["Z", "X"].contains(&state) || fields.nth(THREADS_AFTER_STATE) != Some("1"))
 }
 

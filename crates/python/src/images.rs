@@ -57,10 +57,13 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
             "copied_files" => options.copied_files = value.extract()?,
             "leave_threads" => options.leave_threads = value.extract()?,
             "leave_mappings" => options.leave_mappings = value.extract()?,
+            "cache_mappings" => options.cache_mappings = value.extract()?,
             "copy_ranges" => options.copy_ranges = ranges(value.extract()?),
             "unchanged_ranges" => options.unchanged_ranges = ranges(value.extract()?),
             "awaits_reference" => options.awaits_reference = value.extract()?,
             "carried_sockets" => options.carried_sockets = value.extract()?,
+            "holds_children" => options.holds_children = value.extract()?,
+            "carries_children" => options.carries_children = value.extract()?,
             "carries_sockets" => options.carries_sockets = value.extract()?,
             other => return Err(PyTypeError::new_err(format!("images have no option {other}"))),
         }

@@ -1,7 +1,7 @@
 //! A worker's side of [`upwell_link::leftovers`].
 
 use pyo3::prelude::*;
-use rustix::process::{Signal, getpgrp, getpid, kill_current_process_group, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, getpgrp, getpid, kill_current_process_group, set_parent_process_death_signal};
 use upwell_link::leftovers::{self, Mark, Spared};
 
 #[pyclass(module = "upwell._native", frozen)]
@@ -37,6 +37,24 @@ impl Leftovers {
     #[staticmethod]
     pub fn release_all_but(commands: Vec<u64>) {
         leftovers::release(getpid(), Spared::AllBut(&commands));
+    }
+
+    #[staticmethod]
+    fn is_tree_whole(is_thorough: bool) -> bool {
+        upwell_interpose::exempt(|| leftovers::is_tree_whole(is_thorough))
+    }
+
+    #[staticmethod]
+    fn mark_restored(known_pid: i32, number: u64) {
+        let present = upwell_snapshot::ids::renamed().find(|(known, _)| *known == known_pid);
+        present
+            .and_then(|(_, present)| Pid::from_raw(present))
+            .inspect(|child| leftovers::mark_command(*child, number));
+    }
+
+    #[staticmethod]
+    fn release_restored() {
+        upwell_interpose::exempt(upwell_snapshot::release_children);
     }
 
     #[staticmethod]

@@ -15,6 +15,7 @@
 //! | `restore` | Builds the new address space beside the old, and switches to it |
 //! | `image` | The format: content-addressed pages, deltas, and what a machine needs |
 //! | `threads`, `process`, `descriptors` | What the kernel keeps outside memory, and how it is made again |
+//! | `tree` | The same for the process's descendants, from outside them |
 //! | `arch` | The only code that knows the processor |
 
 mod arch;
@@ -29,6 +30,7 @@ mod process;
 mod restore;
 mod sys;
 mod threads;
+mod tree;
 
 pub use capture::{Captured, Options, Resumed, Writer, Written, capture};
 pub use cut::arena::Allocator;
@@ -39,3 +41,4 @@ pub use image::{Chain, ImageId, Index, Requirements, Spares};
 pub use pause::incarnation;
 pub use restore::{Trial, restore, try_restore};
 pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT};
+pub use tree::{ids, release_children};

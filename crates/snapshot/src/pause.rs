@@ -9,7 +9,7 @@ use crate::arch::Context;
 use crate::process::Settings;
 use crate::restore::Handover;
 use crate::threads::{Parked, Stopped, or_die, owners};
-use crate::{cut, sys};
+use crate::{cut, sys, tree};
 
 const HARMLESS_JUMP_NS: i64 = 2_000_000_000;
 const LATE_RESTS_MS: [u64; 4] = [1, 4, 16, 64];
@@ -50,6 +50,7 @@ pub fn hold(mut others: Stopped, mut during: impl FnMut(&Moment), on_restore: im
         jump_ns = sys::monotonic_ns() - paused_ns;
         // SAFETY: this is the restored process, with the memory that it had, and `restore` gave that address.
         unsafe {
+            tree::ids::note_restored(Handover::members(handover));
             or_die(settings.apply());
             or_die(others.restart(handover, jump_ns));
             owners::rename(Handover::owners(handover), |id| others.new_id_of(id, &me));

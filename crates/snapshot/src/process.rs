@@ -4,18 +4,18 @@ use std::ffi::c_int;
 use std::hint::black_box;
 use std::{fs, io};
 
-use rustix::process::{WaitId, WaitIdOptions, waitid};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
 
 use crate::sys::{address, address_mut, set_signal_mask, syscall};
 use crate::{Declined, arch};
 
 const ALLOCATOR_TIMEOUT_S: u32 = 5;
-const SIGNALS: usize = 64;
-const TIMERS: [c_int; 3] = [libc::ITIMER_REAL, libc::ITIMER_VIRTUAL, libc::ITIMER_PROF];
+pub const SIGNALS: usize = 64;
+pub const TIMERS: [c_int; 3] = [libc::ITIMER_REAL, libc::ITIMER_VIRTUAL, libc::ITIMER_PROF];
 
 /// As the kernel has it. The C library would hide the signals that it reserves.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[repr(C)]
 pub struct SignalAction {
     pub handler: usize,
@@ -83,6 +83,31 @@ impl Settings {
     }
 }
 
+/// A `stat` file of `/proc`.
+pub struct Stat {
+    fields: Vec<u64>,
+    /// Its thread has.
+    pub has_ended: bool,
+}
+
+impl Stat {
+    pub fn read(path: &str) -> io::Result<Self> {
+        let text = fs::read(path)?;
+        let after_name = String::from_utf8_lossy(text.rsplit(|&byte| byte == b')').next().unwrap_or_default());
+        let fields = after_name.split_whitespace().map(|field| field.parse::<i128>().unwrap_or(0) as u64).collect();
+        Ok(Stat { fields, has_ended: after_name.trim_start().starts_with(['Z', 'X']) })
+    }
+
+    /// By its number in the manual, where the first after the name is the third.
+    pub fn field(&self, number: usize) -> u64 {
+        self.fields.get(number - 3).copied().unwrap_or(0)
+    }
+
+    pub fn is_ending(&self) -> bool {
+        self.field(9) & libc::PF_EXITING as u64 != 0
+    }
+}
+
 /// Where the kernel takes the heap, the stack and the arguments to be: its `prctl_mm_map`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[repr(C)]
@@ -99,12 +124,17 @@ pub struct Bounds {
 impl Bounds {
     /// The end of the heap moves with allocations, so the caller says where it was.
     pub fn read(heap_end: usize) -> io::Result<Self> {
-        let status = fs::read("/proc/thread-self/stat")?;
-        let after_name = String::from_utf8_lossy(status.rsplit(|&byte| byte == b')').next().unwrap_or_default());
-        let fields: Vec<u64> = after_name.split_whitespace().map(|field| field.parse().unwrap_or(0)).collect();
-        // By their numbers in the manual, where the first after the name is the third.
-        let field = |number: usize| fields.get(number - 3).copied().unwrap_or(0);
-        Ok(Bounds {
+        Ok(Bounds::of(&Stat::read("/proc/thread-self/stat")?, heap_end))
+    }
+
+    /// Where the program's own begins.
+    pub fn code(&self) -> usize {
+        self.code_and_data[0] as usize
+    }
+
+    pub fn of(stat: &Stat, heap_end: usize) -> Self {
+        let field = |number| stat.field(number);
+        Bounds {
             code_and_data: [26, 27, 45, 46].map(field),
             heap: [field(47), heap_end as u64],
             stack: field(28),
@@ -112,7 +142,7 @@ impl Bounds {
             auxiliary_vector: 0,
             auxiliary_vector_bytes: 0,
             executable: -1,
-        })
+        }
     }
 
     /// The call that sets the bounds which are at this address.
@@ -147,9 +177,21 @@ pub fn shortcoming() -> Option<&'static str> {
     })
 }
 
-pub fn check_can_be_carried() -> Result<(), Declined> {
-    // Writers of earlier images are not seen here.
-    if waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok() {
+/// Writers of images are not seen here.
+pub fn has_children() -> bool {
+    can_wait_for(WaitId::All)
+}
+
+pub fn is_child(id: i32) -> bool {
+    Pid::from_raw(id).is_some_and(|id| can_wait_for(WaitId::Pid(id)))
+}
+
+fn can_wait_for(children: WaitId) -> bool {
+    waitid(children, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
+}
+
+pub fn check_can_be_carried(with_children: bool) -> Result<(), Declined> {
+    if !with_children && has_children() {
         return Err(Declined::Holds("a child process".into()));
     }
     if fs::read("/proc/self/timers").is_ok_and(|timers| !timers.is_empty()) {

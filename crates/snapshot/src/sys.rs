@@ -169,6 +169,18 @@ pub fn monotonic_ns() -> i64 {
     now.tv_sec * 1_000_000_000 + now.tv_nsec
 }
 
+/// For the seconds and nanoseconds of a `timespec`.
+pub fn later([seconds, nanoseconds]: [i64; 2], by_ns: i64) -> [i64; 2] {
+    const NS_PER_S: i64 = 1_000_000_000;
+    let ns = nanoseconds + by_ns;
+    [seconds.saturating_add(ns.div_euclid(NS_PER_S)).max(0), ns.rem_euclid(NS_PER_S)]
+}
+
+/// Whether a restore has put something there that only keeps the number.
+pub fn was_left(number: RawFd) -> bool {
+    rustix::fs::fcntl_getfl(borrow(number)).is_ok_and(|flags| flags.contains(OFlags::PATH))
+}
+
 /// Has this fork killed when the thread that made it ends.
 pub fn die_with(parent: rustix::process::Pid) {
     _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));

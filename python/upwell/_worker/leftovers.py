@@ -21,13 +21,16 @@ from upwell._native import Leftovers
 from upwell._process import process
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
+from upwell._worker.inputs import commands
 
 has_started = False
 """A process has been started since the last task or checkpoint."""
 _running: dict[int, weakref.ref[Any]] = {}
 """Each `Popen` that has not been seen to end, by the number of its command."""
 _numbers = itertools.count(1)
-_swept_by = _reaped = 0
+may_carry_children = True
+"""As of the last snapshot."""
+_swept_by = _reaped = _starts = 0
 
 
 def install() -> None:
@@ -78,15 +81,27 @@ def _release_unkept() -> None:
 
 
 class _Snapshots:
-    """No image is taken of a process that has children, but one is of a process whose children have left daemons."""
+    """An image holds a worker's descendants. It is taken beside their daemons only once they have all ended."""
+
+    def __init__(self) -> None:
+        self._starts_when_whole = -1
 
     def before_snapshot(self) -> list[int]:
-        if not _has_children():
+        global may_carry_children
+        if _has_children():
+            # A script's would go on writing to the streams of the worker that restored them, and not to its output.
+            may_carry_children = not process.is_script and Leftovers.is_tree_whole(self._starts_when_whole != _starts)
+            commands.note_helpers_files()
+            self._starts_when_whole = _starts if may_carry_children else -1
+        else:
+            may_carry_children = True
             pass_checkpoint()
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
-        pass
+        for number, reference in list(_running.items()) if is_restored else ():
+            if popen := reference():
+                Leftovers.mark_restored(popen.pid, number)
 
 
 @unrecorded()
@@ -99,8 +114,8 @@ def _has_children() -> bool:
 
 def _note_start() -> None:
     """The first time, an earlier run may have died here together with all that could have swept up after it."""
-    global has_started, _swept_by
-    has_started = True
+    global has_started, _swept_by, _starts
+    has_started, _starts = True, _starts + 1
     if _swept_by != (worker := Leftovers.worker()) and worker:
         _swept_by = worker
         Leftovers.sweep()

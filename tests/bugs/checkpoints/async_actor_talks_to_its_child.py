@@ -1,5 +1,4 @@
-# Bug K13: open.
-# Symptom: "got ActorDiedError, expected"
+# Bug K13: fixed.
 """An async actor asks its own child for numbers, by a pipe. No cut holds a child, and the answers are not recorded, so
 its replay is given others and the actor is dead for good. It should come back with what it was told."""
 

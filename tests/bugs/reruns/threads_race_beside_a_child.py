@@ -1,5 +1,4 @@
-# Bug R540: open.
-# Symptom: "got ActorDiedError"
+# Bug R540: fixed.
 """A threaded actor keeps a child process, so it has no cuts. Its replies hold a token that differs in
 its replay, and it is dead for good. It should go on with what it had shown."""
 

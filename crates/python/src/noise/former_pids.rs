@@ -1,4 +1,5 @@
 //! A library may have kept the PID of a process that this one is an image of. That stands for this one, as it does in Python.
+//! So does that of a child which has been restored with it.
 
 use std::cell::RefCell;
 use std::ffi::CStr;
@@ -28,6 +29,9 @@ pub fn note(pid: u32) {
 
 /// A child may have been given the same number on this machine.
 fn present(pid: u32) -> Option<u32> {
+    if let Some(child) = Some(upwell_snapshot::ids::present(pid as i32) as u32).filter(|child| *child != pid) {
+        return Some(child);
+    }
     FORMER.iter().take(COUNT.load(Relaxed)).find(|it| it.load(Relaxed) == pid)?;
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     waitid(WaitId::Pid(Pid::from_raw(pid as i32)?), options).is_err().then(|| PRESENT.load(Relaxed))

@@ -2,6 +2,8 @@
 
 mod acts;
 mod addresses;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+mod child_waits;
 mod draws;
 pub mod excuses;
 mod former_pids;
@@ -164,6 +166,11 @@ impl Noise {
     #[staticmethod]
     fn set_holds_lock(holds: bool) {
         writes::set_holds_lock(holds);
+    }
+
+    #[staticmethod]
+    fn present_child(known: i32) -> i32 {
+        upwell_snapshot::ids::present(known)
     }
 
     #[staticmethod]

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{mem, ptr, slice};
 
+use super::child_waits;
 use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
 
 const C: &CStr = c"libc.so.6";
@@ -43,8 +44,30 @@ macro_rules! stub {
     }};
 }
 
+/// One that takes the function's place altogether.
+macro_rules! replacement {
+    ($name:expr, $code:path) => {{
+        static REAL: AtomicUsize = AtomicUsize::new(0);
+        replacement!($name, $code, REAL)
+    }};
+    ($name:expr, $code:path, $real:expr) => {
+        Stub {
+            library: C,
+            name: $name,
+            // SAFETY: only its address is used.
+            code: unsafe { mem::transmute::<*const (), extern "C" fn()>($code as _) },
+            real: &$real,
+        }
+    };
+}
+
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 42] = [
+static STUBS: [Stub; 47] = [
+    replacement!(c"wait4", child_waits::wait4, child_waits::WAIT4),
+    replacement!(c"waitid", child_waits::waitid, child_waits::WAITID),
+    replacement!(c"wait3", child_waits::wait3),
+    replacement!(c"waitpid", child_waits::waitpid),
+    replacement!(c"wait", child_waits::wait),
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),

@@ -3,11 +3,16 @@
 #[cfg_attr(all(target_arch = "x86_64", target_env = "gnu"), path = "x86_64.rs")]
 #[cfg_attr(not(all(target_arch = "x86_64", target_env = "gnu")), path = "unsupported.rs")]
 mod native;
+mod registers;
 
 pub use native::*;
+pub use registers::*;
 
 /// A system call's number, and then its arguments.
 pub type Call = [usize; 7];
+
+/// Where a translator has its pairs of a known ID and a present one. A zero ends them.
+pub const TRANSLATOR_TABLE: usize = 4096;
 
 /// What a process exits with if a restore fails once its old memory is gone.
 pub const SWITCH_FAILED: i32 = 86;

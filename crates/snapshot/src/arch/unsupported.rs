@@ -48,5 +48,9 @@ never_called! {
     fn far_jump(usize) -> Vec<u8>;
     fn call_stub(c_long) -> Vec<u8>;
     fn has_optional_registers() -> bool;
+    fn has_optional_registers_by(impl FnOnce(c_long, usize) -> io::Result<usize>) -> bool;
+    fn translator_code() -> Vec<u8>;
+    fn lead_up_bytes(&[u8]) -> Option<usize>;
+    fn translated_call(usize, usize, usize) -> Vec<u8>;
     fn request_optional_registers() -> io::Result<()>;
 }

@@ -1,8 +1,12 @@
+#[path = "translator.rs"]
+mod translator;
+
 use std::arch::x86_64::{__cpuid, __cpuid_count, _MM_HINT_T1, _mm_prefetch, _xgetbv};
 use std::arch::{asm, global_asm};
 use std::ffi::c_long;
 use std::{io, slice};
 
+pub use self::translator::{lead_up_bytes, translated_call, translator_code};
 use super::{Call, Context, Interruption, SWITCH_FAILED};
 use crate::sys::{PAGE_BYTES, address_mut, syscall};
 
@@ -212,6 +216,14 @@ pub fn has_optional_registers() -> bool {
     // SAFETY: it writes one word there.
     _ = unsafe { syscall(libc::SYS_arch_prctl, [ARCH_GET_XCOMP_PERM, address_mut(&mut permitted)]) };
     permitted & (1 << TILE_DATA) != 0
+}
+
+/// The same of another process. `ask` has that make a call with a question, and gives the word that it has written.
+pub fn has_optional_registers_by(ask: impl FnOnce(c_long, usize) -> io::Result<usize>) -> bool {
+    static ARE_PRESENT: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| __cpuid_count(0xd, 0).eax >> TILE_DATA & 1 != 0);
+    *ARE_PRESENT
+        && ask(libc::SYS_arch_prctl, ARCH_GET_XCOMP_PERM).is_ok_and(|permitted| permitted & (1 << TILE_DATA) != 0)
 }
 
 pub fn request_optional_registers() -> io::Result<()> {

@@ -68,6 +68,7 @@ fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined
         }
         (true, false) if options.updated_files.iter().any(|path| path == mapping.path()) => Ok(Treatment::Updated),
         (true, _) if options.copied_files.iter().any(|path| path == mapping.path()) => Ok(Treatment::Copied),
+        (true, _) if options.cache_mappings.iter().any(|part| name.contains(part)) => Ok(Treatment::Copied),
         (false, false) => Ok(Treatment::File),
         (false, true) => Ok(Treatment::Copied),
         (true, false) if !mapping.protection.contains(ProtFlags::WRITE) => Ok(Treatment::File),
@@ -80,13 +81,13 @@ fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined
     }
 }
 
-fn was_a_file(mapping: &Mapping) -> bool {
+pub fn was_a_file(mapping: &Mapping) -> bool {
     let name = mapping.name();
     is_stand_in(mapping.path()) || !["/memfd:", "/dev/", "/SYSV"].iter().any(|kind| name.starts_with(kind))
 }
 
 /// The shared library that has this very code, if it has a file still. If not, it is copied as any other such is.
-fn add_engine(mappings: &[Mapping], files: &mut FileCatalog) -> Result<(), Declined> {
+pub fn add_engine(mappings: &[Mapping], files: &mut FileCatalog) -> Result<(), Declined> {
     let own = mappings.iter().find(|mapping| mapping.range.contains(&(add_engine as *const ()).addr()));
     if let Some(own) = own.filter(|own| !own.is_deleted() && own.path().extension() == Some("so".as_ref())) {
         let parts = mappings.iter().filter(|mapping| mapping.path() == own.path());
@@ -101,7 +102,6 @@ pub fn plan(
     options: &Options,
     files: &mut FileCatalog,
 ) -> Result<Vec<(Region, Contents)>, Declined> {
-    add_engine(mappings, files)?;
     let mut regions = Vec::new();
     for mapping in mappings {
         let region = |range: Range<usize>, protection: ProtFlags| Region {
@@ -115,6 +115,12 @@ pub fn plan(
         };
         let whole = region(mapping.range.clone(), mapping.protection);
         let written = if mapping.has_own_pages { Contents::Written } else { Contents::Nothing };
+        let segment = mapping.is_shared.then(|| files.add_segment(mapping.device, mapping.inode, mapping.path()));
+        if let Some(segment) = segment.transpose()?.flatten() {
+            regions
+                .push((Region { is_shared: true, file: Some((segment, mapping.offset)), ..whole }, Contents::Nothing));
+            continue;
+        }
         match treatment(mapping, options)? {
             Treatment::Anonymous => regions.push((whole, written)),
             Treatment::Copied => regions.push((whole, Contents::All)),
@@ -181,6 +187,7 @@ fn whole_pages_within(ranges: &[Range<usize>], bounds: &Range<usize>) -> Vec<Ran
 }
 
 /// Memory that is shared only with children, of which the process has none, such as a `multiprocessing.Lock`.
+#[derive(Default)]
 pub struct PrivatelyShared(Vec<(usize, Vec<u8>)>);
 
 impl PrivatelyShared {

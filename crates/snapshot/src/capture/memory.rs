@@ -102,20 +102,7 @@ impl Frozen {
         }
 
         // `process_vm_readv` pins what it reads, and the kernel copies each shared page in order to pin it.
-        let (memory, mut buffer) = (File::open(format!("/proc/{}/mem", self.id))?, vec![0; READ_PAGES * PAGE_BYTES]);
-        for (range, omits_zeros) in unknown {
-            for start in range.clone().step_by(buffer.len()) {
-                let part = &mut buffer[..(range.end - start).min(READ_PAGES * PAGE_BYTES)];
-                let named = |error| io::Error::other(format!("cannot read the memory at {start:#x}: {error}"));
-                memory.read_exact_at(part, start as u64).map_err(named)?;
-                for (address, page) in (start..).step_by(PAGE_BYTES).zip(part.chunks(PAGE_BYTES)) {
-                    if !omits_zeros || page != [0; PAGE_BYTES] {
-                        pages.add(address, page)?;
-                    }
-                }
-            }
-        }
-        Ok(())
+        copy_pages(&File::open(format!("/proc/{}/mem", self.id))?, unknown, 0, pages)
     }
 
     fn hash<'a>(&self, ranges: impl Iterator<Item = &'a Range<usize>> + Clone) -> io::Result<Vec<Digest>> {
@@ -127,6 +114,29 @@ impl Frozen {
         let read = self.digests.read_exact_at(digests.as_flattened_mut(), 0);
         read.map(|()| digests).map_err(|_| io::Error::other("some of the memory could not be read"))
     }
+}
+
+/// Each range says whether zeros go without saying there. It is stored `shift` bytes further up.
+pub fn copy_pages(
+    memory: &File,
+    ranges: Vec<(Range<usize>, bool)>,
+    shift: usize,
+    pages: &mut PageWriter<impl Write>,
+) -> io::Result<()> {
+    let mut buffer = vec![0; READ_PAGES * PAGE_BYTES];
+    for (range, omits_zeros) in ranges {
+        for start in range.clone().step_by(buffer.len()) {
+            let part = &mut buffer[..(range.end - start).min(READ_PAGES * PAGE_BYTES)];
+            let named = |error| io::Error::other(format!("cannot read the memory at {start:#x}: {error}"));
+            memory.read_exact_at(part, start as u64).map_err(named)?;
+            for (address, page) in (start + shift..).step_by(PAGE_BYTES).zip(part.chunks(PAGE_BYTES)) {
+                if !omits_zeros || page != [0; PAGE_BYTES] {
+                    pages.add(address, page)?;
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 fn hash_on_request(mut requests: UnixStream, mut digests: &File) -> io::Result<()> {

@@ -9,20 +9,22 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use rustix::net::{SendFlags, send};
 
 use self::layout::PrivatelyShared;
-pub use self::layout::{Contents, plan};
-pub use self::memory::written_pages;
+pub use self::layout::{Contents, add_engine, is_left, plan, was_a_file};
+pub use self::memory::{copy_pages, written_pages};
 use self::writer::Job;
-pub use self::writer::Written;
+pub use self::writer::{Written, complete};
+use crate::cut::arena::{self, Loan};
 use crate::descriptors::Inventory;
 use crate::pause::{self, Moment, incarnation};
 use crate::restore::Handover;
 use crate::sys::PAGE_BYTES;
 use crate::threads::{Rseq, Stopped};
+use crate::tree::{self, Copies, Tree};
 use crate::{Declined, maps, process, sys};
 
 /// Room in the list of mappings for each that was there just before the pause, and for as many again.
@@ -37,7 +39,7 @@ pub struct Options<'a> {
     pub awaits_reference: bool,
     /// After a restore, each of these numbers is whatever it was in the restoring process.
     pub inherit_descriptors: Vec<RawFd>,
-    /// After a restore, these can only be closed.
+    /// After a restore, these can only be closed, unless they are of shared memory that comes back with its children.
     pub leave_descriptors: Vec<RawFd>,
     /// These may hold locks, which the caller will take again. The writer shares them until it has ended.
     pub locked_descriptors: Vec<RawFd>,
@@ -49,7 +51,9 @@ pub struct Options<'a> {
     pub leave_threads: Vec<String>,
     /// Mappings whose paths contain any of these come back as reserved addresses that cannot be read.
     pub leave_mappings: Vec<String>,
-    /// Parts of those mappings that come back after all, as private memory. They must not change until it is written.
+    /// Shared mappings whose paths contain any of these come back as private memory, whatever others write there.
+    pub cache_mappings: Vec<String>,
+    /// Parts of the mappings that are left, which come back after all, as private memory. They must not change until it is written.
     pub copy_ranges: Vec<Range<usize>>,
     /// Those of them that the last cut was given too, and that have not changed since. A cut need not read them.
     pub unchanged_ranges: Vec<Range<usize>>,
@@ -57,6 +61,10 @@ pub struct Options<'a> {
     pub carries_sockets: bool,
     /// The inodes of those that do so in any case.
     pub carried_sockets: Vec<u64>,
+    /// Whether its descendants come back with it, rather than are declined.
+    pub carries_children: bool,
+    /// Whether they then stay stopped until its main thread calls [`release_children`](crate::release_children).
+    pub holds_children: bool,
 }
 
 impl Options<'_> {
@@ -66,6 +74,7 @@ impl Options<'_> {
             updated_files: self.updated_files.clone(),
             copied_files: self.copied_files.clone(),
             leave_mappings: self.leave_mappings.clone(),
+            cache_mappings: self.cache_mappings.clone(),
             copy_ranges: self.copy_ranges.clone(),
             ..Options::default()
         }
@@ -112,17 +121,44 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
     if options.earlier.is_empty() {
         process::trim_heap();
     }
-    let mut descriptors = Inventory::take(options, &[out.as_raw_fd(), outcome.as_raw_fd(), report.as_raw_fd()])?;
-    process::check_can_be_carried()?;
+    let own = [out.as_raw_fd(), report.as_raw_fd(), outcome.as_raw_fd()];
+    Rseq::find();
+    Ok(match if Tree::is_wanted(options) { fork_tree(options, own) } else { fork_alone(options, own) }? {
+        // SAFETY: `restore` gave that address, and nothing else takes it.
+        Forked::Restored(handover) => Captured::Resumed(unsafe { Handover::take(handover) }),
+        Forked::Writer(child) => Captured::Writing(Writer {
+            child: Some(child),
+            parent: incarnation(),
+            outcome,
+            awaits_reference: options.awaits_reference,
+            pause: began.elapsed(),
+        }),
+    })
+}
+
+enum Forked {
+    Writer(libc::pid_t),
+    /// With the address of the handover.
+    Restored(usize),
+}
+
+/// `own` are the descriptors of the image, of the writer's report, and of the other end of that.
+fn fork_alone(options: &Options, own: [RawFd; 3]) -> Result<Forked, Declined> {
+    let mut descriptors = Inventory::take(options, &own, None)?;
+    process::check_can_be_carried(options.carries_children)?;
     let mappings = maps::own()?;
     let mut shared = PrivatelyShared::find(&mappings, options)?;
     let mut listing = vec![0; (mappings.len() + 64) * MAPS_BYTES_PER_LINE];
-    Rseq::find();
 
     let others = Stopped::all(&options.leave_threads, &maps::vdso(&mappings))?;
     // Until they are released nothing may allocate, not even an error.
-    let listing =
-        descriptors.refresh().and(shared.save()).and_then(|()| sys::read_into(c"/proc/thread-self/maps", &mut listing));
+    let listing = match process::has_children() {
+        true => Err(rustix::io::Errno::AGAIN.into()),
+        false => descriptors
+            .refresh()
+            .and(shared.save())
+            .and_then(|()| sys::read_into(c"/proc/thread-self/maps", &mut listing)),
+    };
     let listing = match listing {
         Ok(listing) => listing,
         Err(error) => {
@@ -131,37 +167,36 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
         }
     };
     let mut forked = Err(io::ErrorKind::Other.into());
-    let fork = |moment: &Moment| {
-        let job = Job {
-            options,
-            descriptors: &descriptors,
-            shared: &shared,
-            listing,
-            first_thread: moment.first_thread,
-            has_threads: moment.has_threads,
-            paused_at: SystemTime::now(),
-            out: out.as_raw_fd(),
-            report: report.as_raw_fd(),
-        };
-        forked = job.start();
-    };
+    let fork = |moment: &Moment| forked = Job::new(options, &descriptors, &shared, listing, moment, own).start();
     // SAFETY: it is called only in the restored process, before its threads are released.
     let restored = pause::hold(others, fork, || unsafe { shared.put_back() });
+    restored.map_or_else(|| Ok(Forked::Writer(forked?)), |handover| Ok(Forked::Restored(handover)))
+}
 
-    Ok(match restored {
-        // SAFETY: `restore` gave that address, and nothing else takes it.
-        Some(handover) => Captured::Resumed(unsafe { Handover::take(handover) }),
-        None => {
-            let (child, parent) = (Some(forked?), incarnation());
-            Captured::Writing(Writer {
-                child,
-                parent,
-                outcome,
-                awaits_reference: options.awaits_reference,
-                pause: began.elapsed(),
-            })
+/// Nothing can be listed until the members are stopped, so all is done during the pause, in the arena.
+fn fork_tree(options: &Options, own: [RawFd; 3]) -> Result<Forked, Declined> {
+    process::check_can_be_carried(true)?;
+    let mut loan = Loan::begin()?;
+    let others = Stopped::all(&options.leave_threads, &maps::vdso(&maps::own()?))?;
+    let fork = |moment: &Moment| -> Result<_, Declined> {
+        let tree = Tree::stop(options)?;
+        let mut descriptors = Inventory::take(options, &own, Some(&tree))?;
+        descriptors.refresh()?;
+        let (shared, listing) = (PrivatelyShared::default(), std::fs::read("/proc/thread-self/maps")?);
+        let job = Job::new(options, &descriptors, &shared, &listing, moment, own);
+        let started =
+            Copies::of(&tree).and_then(|copies| arena::shown_to_forks(|| Job { copies: Some(&copies), ..job }.start()));
+        Ok(started.inspect_err(|_| tree::end_copies())?)
+    };
+    let mut forked = None;
+    // SAFETY: only an error leaves the arena, and is copied before the loan ends. A restored process has none.
+    match pause::hold(others, |moment| forked = Some(unsafe { loan.inside(|| fork(moment)) }), arena::leave) {
+        Some(handover) => {
+            std::mem::forget(loan);
+            Ok(Forked::Restored(handover))
         }
-    })
+        None => forked.expect("it was not cut off").map(Forked::Writer).map_err(|declined| declined.clone()),
+    }
 }
 
 /// The process that is writing an image. It is killed if this is dropped, or if the thread that captured ends.
@@ -208,6 +243,7 @@ impl Writer {
         _ = io::Read::read_to_end(&mut self.outcome, &mut report);
         self.child = None;
         let (status, cpu) = sys::reap(child)?;
+        tree::end_copies();
         writer::read_report(&report, status, cpu)
     }
 
@@ -221,6 +257,7 @@ impl Drop for Writer {
         if let Some(child) = self.own_child() {
             sys::kill(child);
             _ = sys::reap(child);
+            tree::end_copies();
         }
     }
 }

@@ -10,10 +10,13 @@ use std::time::{Duration, SystemTime};
 use super::layout::{self, PrivatelyShared};
 use super::memory::Frozen;
 use crate::arch::Context;
+use crate::cut::arena;
 use crate::descriptors::Inventory;
 use crate::image::{FileCatalog, Index, Manifest, PageWriter, Requirements, carried};
 use crate::maps::{self, Mapping};
+use crate::pause::Moment;
 use crate::process::{self, Bounds};
+use crate::tree::Copies;
 use crate::{Declined, Options, sys};
 
 /// An image that is complete in its file.
@@ -27,8 +30,9 @@ pub struct Written {
 
 pub struct Job<'a> {
     pub options: &'a Options<'a>,
-    pub descriptors: &'a Inventory,
+    pub descriptors: &'a Inventory<'a>,
     pub shared: &'a PrivatelyShared,
+    pub copies: Option<&'a Copies<'a>>,
     /// Of the process's mappings, at the pause.
     pub listing: &'a [u8],
     pub first_thread: Context,
@@ -38,7 +42,19 @@ pub struct Job<'a> {
     pub report: RawFd,
 }
 
-impl Job<'_> {
+impl<'a> Job<'a> {
+    pub fn new(
+        options: &'a Options,
+        descriptors: &'a Inventory,
+        shared: &'a PrivatelyShared,
+        listing: &'a [u8],
+        &Moment { first_thread, has_threads }: &Moment,
+        [out, report, _]: [RawFd; 3],
+    ) -> Self {
+        let paused_at = SystemTime::now();
+        Job { options, descriptors, shared, copies: None, listing, first_thread, has_threads, paused_at, out, report }
+    }
+
     /// All signals must be blocked.
     pub fn start(&self) -> io::Result<libc::pid_t> {
         let parent = rustix::process::getpid();
@@ -47,6 +63,7 @@ impl Job<'_> {
             return Ok(child);
         }
         sys::die_with(parent);
+        arena::leave();
         let written = catch_unwind(AssertUnwindSafe(|| self.write()));
         let outcome = written.unwrap_or_else(|_| Err(Declined::Failed("its writer panicked".into())));
         // SAFETY: in this process nothing else uses it.
@@ -61,7 +78,8 @@ impl Job<'_> {
         _ = rustix::thread::set_name(c"upwell-image");
         process::probe_allocators();
         let mut open = sys::open_descriptors()?;
-        open.retain(|number| !frozen.descriptors().contains(number));
+        let of_copies = self.copies.map(Copies::descriptors).unwrap_or_default();
+        open.retain(|number| !frozen.descriptors().contains(number) && !of_copies.contains(number));
         // Nobody may be kept waiting for the end of a pipe or a socket.
         let is_needed = |number: RawFd| [self.out, self.report].contains(&number) || self.descriptors.is_file(number);
         for &number in open.iter().filter(|number| !is_needed(**number)) {
@@ -74,9 +92,12 @@ impl Job<'_> {
         let earlier: Result<Vec<_>, _> = earlier.map(Index::read).collect();
         let earlier = earlier.map_err(|error| Declined::Failed(format!("of an earlier one, {error}")))?;
         let mut files = FileCatalog::new(earlier.iter().flat_map(Index::files).collect(), self.paused_at)?;
+        files.segments = self.copies.map_or(&[], |copies| &copies.tree.segments);
         let (descriptors, paths) = self.descriptors.describe(&open, &mut files)?;
-        let mappings = self.complete(frozen.mappings()?)?;
+        let mappings = complete(frozen.mappings()?, maps::parse(self.listing)?, self.options)?;
+        layout::add_engine(&mappings, &mut files)?;
         let regions = layout::plan(&mappings, self.options, &mut files)?;
+        let plans = self.copies.map(|copies| copies.plan(self.options, &mut files)).transpose()?;
         if !self.shared.are_those_of(&regions) {
             return Err(Declined::Failed("shared memory was mapped just as the process paused".into()));
         }
@@ -88,16 +109,22 @@ impl Job<'_> {
         let leaning = reference.as_deref().map(|reference| pages.lean_on(reference)).transpose();
         leaning.map_err(|error| Declined::Failed(format!("of its reference, {error}")))?;
         frozen.copy(&regions, &mut pages)?;
+        let mut regions: Vec<_> = regions.into_iter().map(|(region, _)| region).collect();
+        if let Some((copies, plans)) = self.copies.zip(plans) {
+            regions.extend(copies.write(plans, &mut pages)?);
+        }
+        let members = self.copies.map(|copies| copies.tree.members.clone()).unwrap_or_default();
         carried::write(&files, &mut pages)?;
         let (pages, likenesses) = pages.finish()?;
         let manifest = Manifest {
-            requirements: Requirements::here(self.has_threads, files.into_needed(), paths)?,
-            regions: regions.into_iter().map(|(region, _)| region).collect(),
+            requirements: Requirements::here(self.has_threads || !members.is_empty(), files.into_needed(), paths)?,
+            regions,
             pages,
             descriptors,
             bounds: Bounds::read(heap_end)?,
             vdso: maps::vdso(&mappings),
             first_thread: self.first_thread,
+            members,
         };
         let index = manifest.encode_index(likenesses)?;
         (&*out).write_all(&index)?;
@@ -112,22 +139,25 @@ impl Job<'_> {
         link.read_exact(&mut image)?;
         Ok(Some(image).filter(|image| !image.is_empty()))
     }
+}
 
-    /// A mapping can be kept from forks. If the caller leaves it anyway, its addresses must still be reserved.
-    fn complete(&self, mut forked: Vec<Mapping>) -> Result<Vec<Mapping>, Declined> {
-        let mut absent = maps::parse(self.listing)?;
-        absent.retain(|mapping| {
-            let place = forked.partition_point(|other| other.range.end <= mapping.range.start);
-            forked.get(place).is_none_or(|other| other.range.start >= mapping.range.end)
-        });
-        if let Some(lost) = absent.iter().find(|mapping| !layout::is_left(mapping, self.options)) {
-            let path = if lost.has_file() { lost.name() } else { format!("{:#x}", lost.range.start) };
-            return Err(Declined::Mapping { path, why: "is hidden from forks".into() });
-        }
-        forked.extend(absent);
-        forked.sort_by_key(|mapping| mapping.range.start);
-        Ok(forked)
+/// A mapping can be kept from forks. If the caller leaves it anyway, its addresses must still be reserved.
+pub fn complete(
+    mut forked: Vec<Mapping>,
+    mut absent: Vec<Mapping>,
+    options: &Options,
+) -> Result<Vec<Mapping>, Declined> {
+    absent.retain(|mapping| {
+        let place = forked.partition_point(|other| other.range.end <= mapping.range.start);
+        forked.get(place).is_none_or(|other| other.range.start >= mapping.range.end)
+    });
+    if let Some(lost) = absent.iter().find(|mapping| !layout::is_left(mapping, options)) {
+        let path = if lost.has_file() { lost.name() } else { format!("{:#x}", lost.range.start) };
+        return Err(Declined::Mapping { path, why: "is hidden from forks".into() });
     }
+    forked.extend(absent);
+    forked.sort_by_key(|mapping| mapping.range.start);
+    Ok(forked)
 }
 
 pub fn read_report(report: &[u8], status: i32, cpu: Duration) -> Result<Written, Declined> {

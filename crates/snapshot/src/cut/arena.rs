@@ -185,3 +185,37 @@ impl Drop for Arena {
         _ = unsafe { syscall(libc::SYS_munmap, [ADDRESSES.start, header().mapped_to - ADDRESSES.start]) };
     }
 }
+
+/// The use of the arena for one pause, whether or not a chain has it.
+pub struct Loan(Option<Arena>);
+
+impl Loan {
+    /// The caller must have the turn to pause.
+    pub fn begin() -> io::Result<Self> {
+        // SAFETY: it changes no contents.
+        let is_mapped =
+            unsafe { syscall(libc::SYS_madvise, [ADDRESSES.start, PAGE_BYTES, libc::MADV_NORMAL as usize]) };
+        Ok(Loan(is_mapped.is_err().then(Arena::map).transpose()?))
+    }
+
+    /// # Safety
+    /// As for [`Arena::inside`].
+    pub unsafe fn inside<T>(&mut self, run: impl FnOnce() -> T) -> T {
+        let mut lent = std::mem::ManuallyDrop::new(Arena(()));
+        // SAFETY: the caller's promise.
+        unsafe { self.0.as_mut().unwrap_or(&mut lent).inside(run) }
+    }
+}
+
+/// For a thread that is inside, and whose fork is to read what it has allocated.
+pub fn shown_to_forks<T>(run: impl FnOnce() -> T) -> T {
+    assert!(IS_INSIDE.get());
+    // SAFETY: the thread holds the arena, and the advice changes no contents.
+    let advise = |advice: i32| unsafe {
+        _ = syscall(libc::SYS_madvise, [ADDRESSES.start, header().mapped_to - ADDRESSES.start, advice as usize]);
+    };
+    advise(libc::MADV_DOFORK);
+    let outcome = run();
+    advise(libc::MADV_DONTFORK);
+    outcome
+}

@@ -6,11 +6,12 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use super::arena;
-use crate::capture::{Contents, plan};
+use crate::capture::{Contents, add_engine, plan};
 use crate::image::delta::{Item, Items};
 use crate::image::{FileCatalog, NeededFile, Region};
 use crate::maps::{self, Mapping};
 use crate::sys::{address_mut, syscall};
+use crate::tree::{self, Living};
 use crate::{Declined, Options};
 
 /// Libraries notice forks by a page or two that a fork wipes.
@@ -35,11 +36,13 @@ impl Layout {
     /// Adds the mapped files to the catalog, which must be empty.
     pub fn refresh(&mut self, options: &Options, catalog: &mut FileCatalog) -> Result<(), Declined> {
         let (fingerprint, options) = (fingerprint()?, options.for_mappings());
-        if fingerprint == self.fingerprint && options == self.options && catalog.add_if_unchanged(&self.files) {
+        let is_same = fingerprint == self.fingerprint && options == self.options && catalog.segments.is_empty();
+        if is_same && catalog.add_if_unchanged(&self.files) {
             return Ok(());
         }
         self.fingerprint.clear();
-        self.read_mappings()?;
+        self.take_mappings(maps::own()?, "/proc/thread-self/smaps")?;
+        add_engine(&self.mappings, catalog)?;
         (self.regions, self.items) = (plan(&self.mappings, &options, catalog)?, Items::default());
         for (region, contents) in &mut self.regions {
             if region.is_shared && region.file.is_none() {
@@ -51,14 +54,30 @@ impl Layout {
         Ok(())
     }
 
+    /// The same for a member, after the process itself.
+    pub fn refresh_for(
+        &mut self,
+        member: &Living,
+        options: &Options,
+        catalog: &mut FileCatalog,
+    ) -> Result<(), Declined> {
+        self.take_mappings(member.mappings().to_vec(), &format!("/proc/{}/smaps", member.id))?;
+        self.regions = plan(&self.mappings, options, catalog)?;
+        Ok(())
+    }
+
+    pub fn list_for(&self, member: &Living, items: &mut Items) -> io::Result<()> {
+        let shift = tree::addresses_of(member.slot).start;
+        self.regions.iter().try_for_each(|(region, _)| items.push(&Item::Region(region.clone().moved_up(shift))))
+    }
+
     pub fn vdso(&self) -> Range<usize> {
         maps::vdso(&self.mappings)
     }
 
     /// Only `smaps` has the advice that was given for a mapping, and it walks every page table. So the advice is taken
     /// to be as it was, unless there is a new mapping of the kind for which it changes what a program does.
-    fn read_mappings(&mut self) -> io::Result<()> {
-        let mut mappings = maps::own()?;
+    fn take_mappings(&mut self, mut mappings: Vec<Mapping>, smaps: &str) -> io::Result<()> {
         let overlapping = |range: &Range<usize>| {
             let place = self.mappings.partition_point(|old| old.range.end <= range.start);
             self.mappings.get(place).filter(|old| old.range.start < range.end)
@@ -72,7 +91,7 @@ impl Layout {
                     || old.is_some_and(|it| it.has_flag("wf")));
             old.inspect(|old| mapping.inherit_flags(old));
         }
-        self.mappings = if has_doubt { maps::parse(&fs::read("/proc/thread-self/smaps")?)? } else { mappings };
+        self.mappings = if has_doubt { maps::parse(&fs::read(smaps)?)? } else { mappings };
         self.mappings.iter_mut().for_each(|mapping| mapping.has_own_pages = !mapping.is_shared);
         Ok(())
     }

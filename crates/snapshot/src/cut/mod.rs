@@ -26,6 +26,7 @@ use crate::image::{Digest, Index, Requirements};
 use crate::pause::{self, Moment, incarnation};
 use crate::restore::Handover;
 use crate::threads::{Rseq, Stopped};
+use crate::tree::Tree;
 use crate::{Declined, Options, Resumed, arch, maps, process, sys};
 
 const STACK_BYTES: usize = 256 << 10;
@@ -242,14 +243,22 @@ impl State {
     /// The process is stopped.
     fn record(&mut self, options: &Options, attachment: &[u8], moment: &Moment) {
         let began = Instant::now();
-        let inventory = process::check_can_be_carried().and_then(|()| Inventory::take(options, &[]));
+        let tree = match Tree::is_wanted(options).then(|| Tree::stop(options)).transpose() {
+            Ok(tree) => tree,
+            Err(declined) => return self.outcome = Err(declined),
+        };
+        let inventory =
+            process::check_can_be_carried(tree.is_some()).and_then(|()| Inventory::take(options, &[], tree.as_ref()));
         let inventory = match inventory.and_then(|mut it| Ok(it.refresh().map(|()| it)?)) {
             Ok(inventory) => inventory,
             Err(declined) => return self.outcome = Err(declined),
         };
+        let no_tree = Tree::default();
+        let tree = tree.as_ref().unwrap_or(&no_tree);
+        tree.living.iter().for_each(watch::start_in);
         let mut stack = mem::take(&mut self.stack);
         (self.outcome, self.is_broken) = (Ok(()), true);
-        let mut work = || self.outcome = self.write(options, attachment, moment, &inventory, began);
+        let mut work = || self.outcome = self.write(options, attachment, moment, &inventory, tree, began);
         // Closing a file gives up the process's locks on it, unless it was opened with other descriptors than its own.
         let may_hold_locks = !options.locked_descriptors.is_empty() || inventory.leaves_any_file();
         // SAFETY: signals are blocked, the stack is large enough, and nothing there takes a lock.
@@ -274,18 +283,25 @@ impl State {
         attachment: &[u8],
         moment: &Moment,
         inventory: &Inventory,
+        tree: &Tree,
         began: Instant,
     ) -> Result<(), Declined> {
         let watch = Watch::open(self.tracking).map_err(Declined::from);
         let found = watch.and_then(|watch| {
-            Ok((watch, self.surveyor.survey(options, inventory, moment.first_thread, moment.has_threads)?))
+            Ok((watch, self.surveyor.survey(options, inventory, tree, moment.first_thread, moment.has_threads)?))
         });
         let (watch, survey) = found.inspect_err(|_| self.is_broken = false)?;
         self.figures.survey = began.elapsed();
 
         self.changes.clear();
         let mut pass = Pass::new(&mut self.ledger, &mut self.changes);
-        pass.memory(&self.surveyor.layout.regions, &watch, &options.unchanged_pages())?;
+        let memory = std::fs::File::open("/proc/thread-self/mem")?;
+        pass.memory((0, &memory), &self.surveyor.layout.regions, &watch, &options.unchanged_pages())?;
+        for member in &tree.living {
+            let (regions, watch) =
+                (&self.surveyor.members[&member.slot].regions, Watch::of_member(self.tracking, member)?);
+            pass.memory((member.slot, member.memory()), regions, &watch, &options.unchanged_pages())?;
+        }
         survey.carried.iter().for_each(|(slot, bytes, file)| pass.file(*slot, *bytes, file.as_ref()));
         self.figures.compared_pages = pass.compared_pages;
         let summary = Summary { attachment, edits: survey.items.edits_since(&self.items), dropped: pass.finish() };

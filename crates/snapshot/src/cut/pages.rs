@@ -12,6 +12,7 @@ use crate::capture::Contents;
 use crate::image::changes::{Changes, Page, ZEROS};
 use crate::image::{Region, carried};
 use crate::sys::PAGE_BYTES;
+use crate::tree;
 
 const READ_PAGES: usize = 32;
 /// To tell whether so many pages are a file's costs more than another question.
@@ -22,22 +23,26 @@ pub struct Pass<'a> {
     changes: &'a mut Changes,
     held: Vec<Range<usize>>,
     buffer: Vec<Page>,
+    /// How much further up the pages are stored than they lie, while they are a member's.
+    shift: usize,
     pub compared_pages: usize,
 }
 
 impl<'a> Pass<'a> {
     pub fn new(ledger: &'a mut Ledger, changes: &'a mut Changes) -> Self {
-        Pass { ledger, changes, held: Vec::new(), buffer: vec![ZEROS; READ_PAGES], compared_pages: 0 }
+        Pass { ledger, changes, held: Vec::new(), buffer: vec![ZEROS; READ_PAGES], shift: 0, compared_pages: 0 }
     }
 
-    /// `unchanged` are ranges that the caller answers for.
+    /// Processes must come in the order of their slots. `unchanged` are ranges that the caller answers for.
     pub fn memory(
         &mut self,
+        (slot, memory): (usize, &File),
         regions: &[(Region, Contents)],
         watch: &Watch,
         unchanged: &[Range<usize>],
     ) -> io::Result<()> {
-        let (memory, spans) = (File::open("/proc/thread-self/mem")?, self.find_own(regions, watch)?);
+        self.shift = tree::addresses_of(slot).start;
+        let spans = self.find_own(regions, watch)?;
         let mut rest = &spans[..];
         for (region, contents) in regions {
             let Range { start, end } = region.range;
@@ -46,16 +51,26 @@ impl<'a> Pass<'a> {
             let within = within.map(|it| Span { range: it.range.start.max(start)..it.range.end.min(end), ..*it });
             match contents {
                 Contents::Nothing => {}
-                Contents::All => self.copied(&memory, region, unchanged),
+                Contents::All => self.copied(memory, region, unchanged),
                 Contents::Written => {
                     if within.clone().any(|span| span.state == State::Unwatched) {
                         watch.register(&region.range);
                     }
-                    within.for_each(|span| self.own(&memory, region, span, watch));
+                    within.for_each(|span| self.own(memory, region, span, watch));
                 }
             }
         }
+        self.shift = 0;
         Ok(())
+    }
+
+    fn stored(&self, range: &Range<usize>) -> Range<usize> {
+        range.start + self.shift..range.end + self.shift
+    }
+
+    fn hold(&mut self, range: &Range<usize>) {
+        let stored = self.stored(range);
+        extend(&mut self.held, stored);
     }
 
     /// In order. It asks about many regions at once.
@@ -68,7 +83,7 @@ impl<'a> Pass<'a> {
                 && region.file.is_some()
                 && watch.is_protecting()
                 && self.ledger.has_cut()
-                && !self.ledger.holds_any(range);
+                && !self.ledger.holds_any(&self.stored(range));
             if *contents != Contents::Written || (may_be_the_files && watch.is_still_the_files(range)?) {
                 may_join = false;
                 continue;
@@ -89,20 +104,22 @@ impl<'a> Pass<'a> {
     }
 
     fn own(&mut self, memory: &File, region: &Region, span: Span, watch: &Watch) {
-        extend(&mut self.held, span.range.clone());
+        self.hold(&span.range);
         if span.state == State::Clean && self.ledger.has_cut() {
             return;
         }
         // They are protected first, so that no write can fall between that and the comparison.
         if watch.is_protecting() && span.state != State::Absent {
             let mut cold_from = span.range.start;
-            for address in span.range.clone().step_by(PAGE_BYTES).filter(|address| self.ledger.is_hot(*address)) {
+            for address in
+                span.range.clone().step_by(PAGE_BYTES).filter(|address| self.ledger.is_hot(address + self.shift))
+            {
                 watch.protect(cold_from..address);
                 cold_from = address + PAGE_BYTES;
             }
             watch.protect(cold_from..span.range.end);
         }
-        if span.state == State::Absent || region.protection as i32 & libc::PROT_READ == 0 {
+        if self.shift > 0 || span.state == State::Absent || region.protection as i32 & libc::PROT_READ == 0 {
             return self.read(memory, span.range.start, span.range, region.file.is_some());
         }
         for address in span.range.step_by(PAGE_BYTES) {
@@ -115,10 +132,10 @@ impl<'a> Pass<'a> {
 
     /// Memory that others could write with no fault here.
     fn copied(&mut self, memory: &File, region: &Region, unchanged: &[Range<usize>]) {
-        extend(&mut self.held, region.range.clone());
+        self.hold(&region.range);
         let mut start = region.range.start;
         for known in unchanged.iter().filter(|it| region.range.start <= it.start && it.end <= region.range.end) {
-            if self.ledger.has_cut() && known.start >= start {
+            if self.ledger.has_cut() && known.start >= start && self.ledger.holds_any(&self.stored(known)) {
                 self.read(memory, start, start..known.start, false);
                 start = known.end;
             }
@@ -130,7 +147,7 @@ impl<'a> Pass<'a> {
     pub fn file(&mut self, slot: usize, bytes: u64, changed: Option<&File>) {
         let start = carried::address_of(slot);
         let range = start..start + (bytes as usize).next_multiple_of(PAGE_BYTES);
-        extend(&mut self.held, range.clone());
+        self.hold(&range);
         if let Some(file) = changed {
             self.read(file, 0, range, true);
         }
@@ -144,7 +161,7 @@ impl<'a> Pass<'a> {
             let bytes = filled.max(1).next_multiple_of(PAGE_BYTES);
             room[filled..bytes].fill(0);
             for (address, page) in range.clone().step_by(PAGE_BYTES).zip(&self.buffer[..bytes / PAGE_BYTES]) {
-                self.ledger.compare(address, page, has_file, self.changes);
+                self.ledger.compare(address + self.shift, page, has_file, self.changes);
             }
             self.compared_pages += bytes / PAGE_BYTES;
             (range.start, offset) = (range.start + bytes, offset + bytes);

@@ -1,5 +1,6 @@
 //! Finds all that a cut holds besides pages: mappings, descriptors, and the files that those need.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::time::SystemTime;
 
@@ -9,11 +10,14 @@ use crate::descriptors::Inventory;
 use crate::image::delta::{Item, Items};
 use crate::image::{FileCatalog, NeededFile, Requirements};
 use crate::process::{self, Bounds};
+use crate::tree::Tree;
 use crate::{Declined, Options};
 
 /// What the last cut found.
 pub struct Surveyor {
     pub layout: Layout,
+    /// By their slots.
+    pub members: BTreeMap<usize, Layout>,
     /// Each with its slot, if it is carried.
     files: Vec<(NeededFile, Option<usize>)>,
     /// Without the files.
@@ -29,7 +33,7 @@ pub struct Survey {
 
 impl Surveyor {
     pub fn new(files: Vec<(NeededFile, Option<usize>)>, requirements: Requirements) -> Self {
-        Surveyor { layout: Layout::default(), files, requirements }
+        Surveyor { layout: Layout::default(), members: BTreeMap::new(), files, requirements }
     }
 
     pub fn requirements(&self) -> Requirements {
@@ -41,19 +45,27 @@ impl Surveyor {
         &mut self,
         options: &Options,
         inventory: &Inventory,
+        tree: &Tree,
         first_thread: Context,
         has_threads: bool,
     ) -> Result<Survey, Declined> {
         let mut catalog = FileCatalog::new(self.files.iter().map(|(file, _)| file).collect(), SystemTime::now())?;
-        catalog.trusts_libraries = true;
+        (catalog.trusts_libraries, catalog.segments) = (true, &tree.segments);
         self.layout.refresh(options, &mut catalog)?;
+        self.members.retain(|slot, _| tree.living.iter().any(|member| member.slot == *slot));
+        let mut items = self.layout.items.clone();
+        for member in &tree.living {
+            let layout = self.members.entry(member.slot).or_default();
+            layout.refresh_for(member, options, &mut catalog)?;
+            layout.list_for(member, &mut items)?;
+        }
+        tree.members.iter().try_for_each(|member| items.push(&Item::Member(member.clone())))?;
         let (descriptors, paths) = inventory.describe(&inventory.numbers(), &mut catalog)?;
-        let requirements = self.requirements.renewed(has_threads, paths);
+        let requirements = self.requirements.renewed(has_threads || !tree.members.is_empty(), paths);
         let requirements = requirements.map_err(|_| Declined::Holds("a deleted working folder".into()))?;
 
         let (found, opened): (Vec<_>, Vec<_>) = catalog.into_files().into_iter().unzip();
         let files = self.give_slots(found);
-        let mut items = self.layout.items.clone();
         items.push(&Item::Requirements(requirements.clone()))?;
         files.iter().try_for_each(|(file, slot)| items.push(&Item::File(file.clone(), *slot)))?;
         descriptors.into_iter().try_for_each(|descriptor| items.push(&Item::Descriptor(descriptor)))?;
@@ -70,7 +82,7 @@ impl Surveyor {
             self.files.get(place).into_iter().chain(&self.files).any(|(old, _)| old.is_same_need(file))
         };
         let has_new_needs = requirements != self.requirements
-            || files.iter().enumerate().any(|(place, (file, _))| !was_needed(place, file));
+            || files.iter().enumerate().any(|(place, (file, _))| !file.is_segment() && !was_needed(place, file));
         (self.files, self.requirements) = (files, requirements);
         Ok(Survey { items, carried, has_new_needs })
     }

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
 
 use crate::capture::written_pages;
 use crate::sys::{self, address_mut, borrow, syscall};
+use crate::tree::{Living, ids};
 
 // These are Linux 6.7's.
 const PAGEMAP_SCAN: usize = 0xc060_6610;
@@ -89,7 +90,22 @@ fn open() -> io::Result<()> {
     }
 }
 
+/// If the kernel refuses, all of its pages are compared.
+pub fn start_in(member: &Living) {
+    let open = || -> io::Result<()> {
+        let faults = member.open(libc::SYS_userfaultfd, &[libc::O_CLOEXEC as usize | UFFD_USER_MODE_ONLY])?;
+        // SAFETY: it reads and writes three words.
+        unsafe { control(faults.as_raw_fd(), UFFDIO_API, &mut [UFFD_API, UFFD_FEATURE_WP_ASYNC, 0]) }?;
+        ids::set_watch(member.slot, faults);
+        Ok(())
+    };
+    if descriptor().is_some() && ids::watch_of(member.slot).is_none() {
+        _ = open();
+    }
+}
+
 pub fn stop() {
+    ids::end_watches();
     if let Some(number) = descriptor() {
         // SAFETY: it is this module's.
         unsafe { sys::close(number) };
@@ -100,7 +116,7 @@ pub fn stop() {
 /// In a restored process, where that number was left.
 pub fn forget() {
     let number = DESCRIPTOR.swap(-1, SeqCst);
-    if number >= 0 && rustix::fs::fcntl_getfl(borrow(number)).is_ok_and(|it| it.contains(rustix::fs::OFlags::PATH)) {
+    if number >= 0 && sys::was_left(number) {
         // SAFETY: it only kept the number.
         unsafe { sys::close(number) };
     }
@@ -160,6 +176,14 @@ pub struct Watch {
 impl Watch {
     pub fn open(tracking: Tracking) -> io::Result<Self> {
         Ok(Watch { tracking, pagemap: File::open("/proc/thread-self/pagemap")?, faults: descriptor() })
+    }
+
+    pub fn of_member(tracking: Tracking, member: &Living) -> io::Result<Self> {
+        Ok(Watch {
+            tracking,
+            pagemap: File::open(format!("/proc/{}/pagemap", member.id))?,
+            faults: ids::watch_of(member.slot),
+        })
     }
 
     pub fn is_protecting(&self) -> bool {

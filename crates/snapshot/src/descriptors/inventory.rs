@@ -4,6 +4,7 @@ use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use rustix::event::PollFlags;
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, fstatfs, stat, tell};
 use rustix::io::{FdFlags, fcntl_getfd, ioctl_fionread};
 
@@ -13,6 +14,7 @@ use super::{Descriptor, Target};
 use crate::cut::watch;
 use crate::image::FileCatalog;
 use crate::sys::{self, borrow, field, hex_field};
+use crate::tree::{Held, Tree, ids};
 use crate::{Declined, Options};
 
 const STATELESS_DEVICES: &[&str] = &["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
@@ -23,14 +25,16 @@ const LEADS_OUT: &str = "leads out of the process";
 /// Room for what is put in a channel between the inventory and the pause.
 pub const MAX_ARRIVING_BYTES: usize = 64 << 10;
 
-pub struct Inventory(Vec<Entry>);
+pub struct Inventory<'a>(Vec<Entry<'a>>);
 
-struct Entry {
+struct Entry<'a> {
     number: RawFd,
     path: PathBuf,
     kind: Kind,
     /// The caller answers for what its file holds.
     is_updated: bool,
+    /// All of that member's descriptors, if it is borrowed from one.
+    lenders: Option<&'a [Held]>,
     /// The rest is read again during the pause.
     status: Stat,
     flags: OFlags,
@@ -45,10 +49,14 @@ enum Kind {
     Left,
     Duplicate(RawFd),
     File,
+    Segment,
+    Process(i32),
     Path,
     /// With the inode of its other end, which for a pipe is its own.
     Channel {
         peer: u64,
+        /// If it is by TCP.
+        connection: Option<Socket>,
     },
     EventCounter,
     Epoll,
@@ -56,11 +64,11 @@ enum Kind {
     EndedPipe,
 }
 
-impl Inventory {
+impl<'a> Inventory<'a> {
     /// `own` are the descriptors that the capture itself is using.
-    pub fn take(options: &Options, own: &[RawFd]) -> Result<Self, Declined> {
-        let mut entries = Vec::new();
-        for number in sys::open_descriptors()? {
+    pub fn take(options: &Options, own: &[RawFd], tree: Option<&'a Tree>) -> Result<Self, Declined> {
+        let (mut entries, tools) = (Vec::new(), tree.map(Tree::tools).unwrap_or_default());
+        for number in sys::open_descriptors()?.into_iter().filter(|number| !tools.contains(number)) {
             // Another thread may close one meanwhile.
             let path = fs::read_link(format!("/proc/thread-self/fd/{number}"));
             let (Ok(path), Ok(status), Ok(flags)) = (path, fstat(borrow(number)), fcntl_getfl(borrow(number))) else {
@@ -71,6 +79,7 @@ impl Inventory {
                 is_updated: options.updated_files.contains(&path),
                 path,
                 kind: Kind::Left,
+                lenders: tree.and_then(|tree| tree.lenders_descriptors(number)),
                 status,
                 flags,
                 closes_on_exec: true,
@@ -83,18 +92,32 @@ impl Inventory {
             return Err(Declined::Gpu(gpu.path.display().to_string()));
         }
         entries.sort_by_key(|entry| (!options.inherit_descriptors.contains(&entry.number), entry.number));
-        let watch = watch::descriptor();
+        let watches: Vec<_> = ids::watches().chain(watch::descriptor()).collect();
+        // These lead somewhere that nothing shows yet.
+        let is_in_transit = |entry: &Entry| {
+            entry.is_socket()
+                && !options.carried_sockets.contains(&entry.status.st_ino)
+                && !options.leave_descriptors.contains(&entry.number)
+                && (entry.has_descriptors_queued()
+                    || (channels::is_listening(entry.number) && channels::is_ready(entry.number, PollFlags::IN)))
+        };
+        let is_about_to_be_closed =
+            |entry: &Entry| entry.path.ends_with("anon_inode:[pidfd]") && entry.info().contains("\nPid:\t-1");
+        if tree.is_some() && entries.iter().any(|entry| is_in_transit(entry) || is_about_to_be_closed(entry)) {
+            return Err(Declined::Failed("a connection or a descriptor was on its way to or from a process".into()));
+        }
         for place in 0..entries.len() {
             let entry = &entries[place];
             entries[place].kind = if options.inherit_descriptors.contains(&entry.number) {
                 Kind::Inherited
-            } else if options.leave_descriptors.contains(&entry.number)
+            } else if (options.leave_descriptors.contains(&entry.number)
+                && !tree.is_some_and(|tree| entry.is_segment(tree)))
                 || own.contains(&entry.number)
-                || watch == Some(entry.number)
+                || watches.contains(&entry.number)
             {
                 Kind::Left
             } else {
-                entry.classify(&entries, place, options).map_err(|why| entry.decline(why))?
+                entry.classify(&entries, place, options, tree).map_err(|why| entry.decline(why))?
             };
         }
         let mut inventory = Inventory(entries);
@@ -105,7 +128,8 @@ impl Inventory {
                     true => channels::has_ended(entry.number).then_some(Kind::EndedPipe),
                     false => Socket::read(entry.number).map(Kind::Socket),
                 };
-                inventory.0[place].kind = kind.filter(|_| options.carries_sockets).ok_or(declined)?;
+                let is_carried = options.carries_sockets || (tree.is_some() && channels::has_ended(entry.number));
+                inventory.0[place].kind = kind.filter(|_| is_carried).ok_or(declined)?;
             }
             let entry = &mut inventory.0[place];
             if matches!(entry.kind, Kind::Channel { .. } | Kind::EndedPipe | Kind::EventCounter | Kind::Epoll) {
@@ -135,7 +159,7 @@ impl Inventory {
 
     fn other_end(&self, end: &Entry) -> Result<RawFd, Declined> {
         let is_joined = |one: &Entry, other: &Entry| {
-            matches!(one.kind, Kind::Channel { peer } if peer == other.status.st_ino)
+            matches!(one.kind, Kind::Channel { peer, .. } if peer == other.status.st_ino)
                 && one.status.st_dev == other.status.st_dev
         };
         let is_opposite =
@@ -149,7 +173,9 @@ impl Inventory {
 
     fn describe_set(&self, set: &Entry) -> Result<Target, Declined> {
         let is_carried = |watch: &channels::Watch| {
-            let entry = self.0.iter().find(|it| (it.number, it.status.st_ino) == (watch.number, watch.inode));
+            let held = set.lenders.map(|all| all.iter().find(|it| it.number == watch.number).map(|it| it.original));
+            let number = held.unwrap_or(Some(watch.number));
+            let entry = self.0.iter().find(|it| (Some(it.number), it.status.st_ino) == (number, watch.inode));
             entry.is_some_and(|entry| !matches!(entry.kind, Kind::Left | Kind::Inherited))
         };
         let watches =
@@ -170,8 +196,11 @@ impl Inventory {
             }
             (entry.status, entry.flags) = (status, fcntl_getfl(descriptor)?);
             entry.closes_on_exec = fcntl_getfd(descriptor)?.contains(FdFlags::CLOEXEC);
-            entry.offset = if matches!(entry.kind, Kind::File) { tell(descriptor)? } else { 0 };
+            entry.offset = if matches!(entry.kind, Kind::File | Kind::Segment) { tell(descriptor)? } else { 0 };
             let length = match entry.kind {
+                Kind::Channel { connection: Some(_), .. } if channels::has_unsent(entry.number) => {
+                    return Err(rustix::io::Errno::AGAIN.into());
+                }
                 // What arrived after the inventory would be lost, and what was read would come twice.
                 Kind::Socket(ref mut socket) => socket.refresh(entry.number).map(|()| 0)?,
                 Kind::Channel { .. } | Kind::EndedPipe if !entry.flags.contains(OFlags::WRONLY) => {
@@ -215,13 +244,21 @@ impl Inventory {
                     let written = entry.flags.contains(OFlags::WRONLY).then_some(entry.status.st_size as u64);
                     Target::File { file: files.add_open(&entry.path, entry.number, written)?, offset: entry.offset }
                 }
+                Kind::Process(id) => Target::Process(id),
+                Kind::Segment => {
+                    let file = files.add_segment(entry.status.st_dev, entry.status.st_ino, &entry.path)?;
+                    Target::File { file: file.expect("it is one of the tree's"), offset: entry.offset }
+                }
                 Kind::Path => {
                     paths.push(entry.path.clone());
                     Target::Path(entry.path.clone())
                 }
-                Kind::Channel { .. } => {
-                    let other_end = self.other_end(entry)?;
-                    Target::Channel { is_pipe: entry.is_pipe(), other_end, queued: entry.contents.clone() }
+                Kind::Channel { ref connection, .. } => {
+                    let (other_end, queued) = (self.other_end(entry)?, entry.contents.clone());
+                    match connection.clone() {
+                        Some(socket) => Target::Connection { socket, other_end, queued },
+                        None => Target::Channel { is_pipe: entry.is_pipe(), other_end, queued },
+                    }
                 }
                 Kind::EventCounter => {
                     let info = String::from_utf8_lossy(&entry.contents);
@@ -240,8 +277,14 @@ impl Inventory {
     }
 }
 
-impl Entry {
-    fn classify(&self, all: &[Entry], place: usize, options: &Options) -> Result<Kind, &'static str> {
+impl Entry<'_> {
+    fn classify(
+        &self,
+        all: &[Entry],
+        place: usize,
+        options: &Options,
+        tree: Option<&Tree>,
+    ) -> Result<Kind, &'static str> {
         let is_stateless = STATELESS_DEVICES.iter().any(|device| self.path == Path::new(device));
         if is_stateless && self.flags.contains(OFlags::PATH) {
             return Ok(Kind::Left); // By an earlier restore.
@@ -253,6 +296,9 @@ impl Entry {
         };
         if let Some(original) = all[..place].iter().find(is_original) {
             return Ok(Kind::Duplicate(original.number));
+        }
+        if let Some(kind) = tree.and_then(|tree| self.classify_in_tree(all, options, tree)) {
+            return Ok(kind);
         }
         let is_the_kernels = || fstatfs(borrow(self.number)).is_ok_and(|it| KERNEL_FILESYSTEMS.contains(&it.f_type));
         let has_stray_lock = || !options.locked_descriptors.contains(&self.number) && self.info().contains("\nlock:");
@@ -267,10 +313,12 @@ impl Entry {
             FileType::RegularFile if !self.flags.contains(OFlags::PATH) => Ok(Kind::File),
             FileType::Directory if tell(borrow(self.number)).unwrap_or(0) != 0 => Err("is being listed"),
             FileType::Directory => Ok(Kind::Path),
-            FileType::Fifo if self.path.is_relative() => Ok(Kind::Channel { peer: self.status.st_ino }),
-            FileType::Socket if field(&self.info(), "scm_fds:").is_none_or(|queued| queued == "0") => {
+            FileType::Fifo if self.path.is_relative() => {
+                Ok(Kind::Channel { peer: self.status.st_ino, connection: None })
+            }
+            FileType::Socket if !self.has_descriptors_queued() => {
                 match channels::socket_peer(self.number, self.status.st_ino) {
-                    Some((peer, true)) => Ok(Kind::Channel { peer }),
+                    Some((peer, true)) => Ok(Kind::Channel { peer, connection: None }),
                     _ if !options.carries_sockets && !options.carried_sockets.contains(&self.status.st_ino) => {
                         Err(LEADS_OUT)
                     }
@@ -283,6 +331,57 @@ impl Entry {
             _ if self.path == Path::new("anon_inode:[eventpoll]") => Ok(Kind::Epoll),
             _ => Err("has state in the kernel"),
         }
+    }
+
+    /// For what only the processes of a tree have between them.
+    fn classify_in_tree(&self, all: &[Entry], options: &Options, tree: &Tree) -> Option<Kind> {
+        if self.is_segment(tree) {
+            return (!self.info().contains("\nlock:")).then_some(Kind::Segment);
+        }
+        if self.path == Path::new("anon_inode:[pidfd]") {
+            let id = field(&self.info(), "\nPid:")?.parse().ok()?;
+            return tree.has(id).then_some(Kind::Process(id));
+        }
+        let sockets = || all.iter().filter(|other| other.is_socket() && other.number != self.number);
+        let peer_of = |entry: &Entry| match channels::ends_of_connection(entry.number) {
+            Some([own, peer]) => sockets().find(|it| channels::ends_of_connection(it.number) == Some([peer, own])),
+            None => {
+                let (peer, _) = channels::peer(entry.number, entry.status.st_ino).filter(|(_, is_plain)| *is_plain)?;
+                sockets().find(|it| it.status.st_ino == peer)
+            }
+        };
+        let alone = || Socket::read(self.number).map(Kind::Socket);
+        if !self.is_socket() {
+            None
+        } else if channels::is_listening(self.number) {
+            let has_served_member =
+                || sockets().any(|it| channels::was_accepted_by(it.number, self.number) && peer_of(it).is_some());
+            alone().filter(|_| {
+                self.lenders.is_some() || channels::listens_for_children(self.number) || has_served_member()
+            })
+        } else if let Some(peer) = peer_of(self) {
+            let connection = channels::ends_of_connection(self.number).and_then(|_| Socket::read(self.number));
+            match options.leave_descriptors.contains(&peer.number) {
+                true => alone().filter(|_| self.lenders.is_some()),
+                false => Some(Kind::Channel { peer: peer.status.st_ino, connection }),
+            }
+        } else {
+            // Nothing more will come of one whose peer has gone.
+            let is_over = self.lenders.is_some() && channels::is_ready(self.number, PollFlags::RDHUP);
+            alone().filter(|_| is_over && !self.is_joined_to_any(all))
+        }
+    }
+
+    fn is_segment(&self, tree: &Tree) -> bool {
+        tree.segments.iter().any(|it| it.is(self.status.st_dev, self.status.st_ino, &self.path))
+    }
+
+    fn has_descriptors_queued(&self) -> bool {
+        field(&self.info(), "scm_fds:").is_some_and(|queued| queued != "0")
+    }
+
+    fn is_socket(&self) -> bool {
+        FileType::from_raw_mode(self.status.st_mode) == FileType::Socket
     }
 
     /// Whether this and another of the process's are a pair of sockets. If the kernel does not say, any such pair may be.
@@ -313,12 +412,12 @@ fn is_gpu(path: &Path) -> bool {
     GPU_DEVICES.iter().any(|device| path.to_string_lossy().starts_with(device))
 }
 
-fn is_same_file(one: &Stat, other: &Stat) -> bool {
+pub fn is_same_file(one: &Stat, other: &Stat) -> bool {
     (one.st_dev, one.st_ino) == (other.st_dev, other.st_ino)
 }
 
 /// Whether they are one open file, with one offset. Containers forbid `kcmp`, so this marks one and looks at the other.
-fn are_duplicates(one: RawFd, other: RawFd) -> bool {
+pub fn are_duplicates(one: RawFd, other: RawFd) -> bool {
     const F_SETSIG: i32 = 10;
     const F_GETSIG: i32 = 11;
     // SAFETY: the mark is the signal that a file would send if it were asked to, which hardly any is. It is put back.

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use self::channels::Watch;
-pub use self::inventory::Inventory;
+pub use self::inventory::{Inventory, are_duplicates, is_same_file};
 pub use self::reopening::Reopened;
 use crate::image::FileId;
 
@@ -54,4 +54,12 @@ enum Target {
     EndedPipe {
         queued: Vec<u8>,
     },
+    /// One end of a TCP connection within a tree. It comes back on other ports.
+    Connection {
+        socket: sockets::Socket,
+        other_end: RawFd,
+        queued: Vec<u8>,
+    },
+    /// It stands for the process of the tree that had this ID.
+    Process(i32),
 }

@@ -6,14 +6,16 @@ use std::path::Path;
 
 use rustix::event::{EventfdFlags, epoll, eventfd};
 use rustix::fs::{Mode, OFlags, SeekFrom, fcntl_setfl, open, seek};
-use rustix::io::{fcntl_dupfd_cloexec, write};
+use rustix::io::{DupFlags, dup3, fcntl_dupfd_cloexec, write};
 use rustix::net::{SendFlags, send, sockopt};
 use rustix::pipe::{fcntl_setpipe_size, pipe};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use super::channels::Watch;
 use super::{Descriptor, Target};
-use crate::image::OpenedFile;
+use crate::image::{Manifest, OpenedFile};
 use crate::sys::{self, borrow, syscall};
+use crate::tree::{Held, Member};
 
 /// An image's descriptors, open under spare numbers. No file but a socket's has been created, cut short or written.
 pub struct Reopened {
@@ -22,21 +24,26 @@ pub struct Reopened {
     passed: Vec<OwnedFd>,
     /// An `epoll` set knows its members by their numbers, so they join it last.
     watches: Vec<(RawFd, Watch)>,
+    /// The numbers of those that stand for processes, which have yet to be there, with the old IDs and the flags.
+    processes: Vec<(RawFd, i32, OFlags)>,
 }
 
 impl Reopened {
     /// `files` are the image's, already checked. `own` are those that the process had before it began to restore, and
     /// `pass` are to outlive that, under any numbers. Sockets are bound from the working `folder`, or in a trial not at all.
     pub fn open(
-        descriptors: &[Descriptor],
+        Manifest { descriptors, members, .. }: &Manifest,
         files: &[OpenedFile],
         own: &[RawFd],
         pass: &[RawFd],
         folder: Option<&Path>,
     ) -> io::Result<Self> {
-        let spare = descriptors.iter().map(|descriptor| descriptor.number + 1).max().unwrap_or(0);
+        let numbers = members.iter().flat_map(Member::descriptors).map(|held| held.number);
+        let spare =
+            numbers.chain(descriptors.iter().map(|descriptor| descriptor.number)).max().map_or(0, |last| last + 1);
         let mut waiting: Vec<(OwnedFd, RawFd, bool)> = Vec::new();
         let (mut ends, mut watches) = (BTreeMap::<RawFd, OwnedFd>::new(), Vec::new());
+        let mut processes = Vec::new();
         let dud = || open("/dev/null", OFlags::PATH, Mode::empty());
         for &Descriptor { number, closes_on_exec, flags, ref target } in descriptors {
             let flags = OFlags::from_bits_retain(flags) - OFlags::NOFOLLOW;
@@ -50,11 +57,15 @@ impl Reopened {
                 Target::File { file, offset } => {
                     // Not by its path, which may have been given to another file since the check.
                     let checked = format!("/proc/thread-self/fd/{}", files[file.0].file.as_raw_fd());
-                    let opened = open(checked, flags, Mode::empty())?;
+                    let opened = open(checked, flags - OFlags::TMPFILE, Mode::empty())?;
                     // A log that has been rotated goes on at its end, and with no hole.
                     let end = if flags.contains(OFlags::WRONLY) { seek(&opened, SeekFrom::End(0))? } else { u64::MAX };
                     seek(&opened, SeekFrom::Start(end.min(*offset)))?;
                     opened
+                }
+                Target::Process(id) => {
+                    processes.push((number, *id, flags));
+                    dud()?
                 }
                 Target::Path(path) => open(path, flags, Mode::empty())?,
                 Target::Channel { is_pipe, other_end, queued } => {
@@ -69,6 +80,15 @@ impl Reopened {
                         ends.extend([(number, one), (*other_end, other)]);
                     }
                     refill(&ends[other_end], *is_pipe, queued)?;
+                    ends[&number].try_clone()?
+                }
+                Target::Connection { socket, other_end, queued } => {
+                    if !ends.contains_key(&number) {
+                        let (one, other) = socket.connect_pair()?;
+                        ends.extend([(number, one), (*other_end, other)]);
+                    }
+                    socket.set_options(&ends[&number]);
+                    refill(&ends[other_end], false, queued)?;
                     ends[&number].try_clone()?
                 }
                 Target::EventCounter { count, is_semaphore } => {
@@ -90,14 +110,53 @@ impl Reopened {
             };
             if matches!(
                 target,
-                Target::Channel { .. } | Target::EventCounter { .. } | Target::Socket(_) | Target::EndedPipe { .. }
+                Target::Channel { .. }
+                    | Target::Connection { .. }
+                    | Target::EventCounter { .. }
+                    | Target::Socket(_)
+                    | Target::EndedPipe { .. }
             ) {
                 fcntl_setfl(&opened, flags)?;
             }
             waiting.push((fcntl_dupfd_cloexec(opened.as_fd(), spare)?, number, closes_on_exec));
         }
         let passed = pass.iter().map(|&number| fcntl_dupfd_cloexec(borrow(number), spare));
-        Ok(Reopened { waiting, watches, passed: passed.collect::<Result<_, _>>()? })
+        Ok(Reopened { waiting, watches, processes, passed: passed.collect::<Result<_, _>>()? })
+    }
+
+    /// Those of a member, for the fork that is to become it.
+    pub fn for_member(&self, held: &[Held], pass: RawFd) -> io::Result<Self> {
+        let spare = held.iter().map(|held| held.number + 1).max().unwrap_or(0);
+        let (mut waiting, mut watches, mut processes) = (Vec::new(), Vec::new(), Vec::new());
+        for &Held { number, closes_on_exec, original, is_lent } in held {
+            let found =
+                self.waiting.iter().find(|(_, number, _)| *number == original).ok_or(io::ErrorKind::InvalidData)?;
+            processes
+                .extend(self.processes.iter().filter(|it| it.0 == original).map(|&(_, id, flags)| (number, id, flags)));
+            waiting.push((fcntl_dupfd_cloexec(&found.0, spare)?, number, closes_on_exec));
+            watches.extend(
+                self.watches.iter().filter(|(set, _)| is_lent && *set == original).map(|(_, it)| (number, *it)),
+            );
+        }
+        Ok(Reopened { waiting, watches, processes, passed: vec![fcntl_dupfd_cloexec(borrow(pass), spare)?] })
+    }
+
+    pub fn open_processes(&mut self, new_id: impl Fn(i32) -> io::Result<Pid>) -> io::Result<()> {
+        for (opened, number, _) in &mut self.waiting {
+            if let Some((_, old, flags)) = self.processes.iter().find(|(other, ..)| other == number) {
+                dup3(pidfd_open(new_id(*old)?, PidfdFlags::empty())?, opened, DupFlags::CLOEXEC)?;
+                fcntl_setfl(opened, *flags)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Closes those that the process had only borrowed.
+    pub fn give_back(&mut self, members: &[Member]) {
+        let lent: Vec<_> =
+            members.iter().flat_map(Member::descriptors).filter(|it| it.is_lent).map(|it| it.original).collect();
+        self.waiting.retain(|(_, number, _)| !lent.contains(number));
+        self.watches.retain(|(set, _)| !lent.contains(set));
     }
 
     pub fn passed(&self) -> impl Iterator<Item = RawFd> {

@@ -69,7 +69,7 @@ impl Address {
         }
         let unix = SocketAddrUnix::try_from(address).ok()?;
         let Some(path) = unix.path_bytes().filter(|path| !path.is_empty()) else {
-            return unix.abstract_name().map(|name| Address::Abstract(name.into()));
+            return unix.abstract_name().filter(|name| !name.is_empty()).map(|name| Address::Abstract(name.into()));
         };
         let file = fs::metadata(OsStr::from_bytes(path)).ok().filter(|file| file.file_type().is_socket());
         Some(Address::Path(path.into(), file.map(|file| file.permissions().mode() & 0o7777)))
@@ -135,6 +135,15 @@ impl Socket {
         }
     }
 
+    /// Both ends of a new connection of this one's family.
+    pub fn connect_pair(&self) -> io::Result<(OwnedFd, OwnedFd)> {
+        loopback(AddressFamily::from_raw(self.family)).or_else(|_| loopback(AddressFamily::INET))
+    }
+
+    pub fn set_options(&self, socket: &OwnedFd) {
+        self.options.iter().for_each(|(level, name, value)| set_option(socket, *level, *name, value));
+    }
+
     /// A trial takes no address, since the process itself still has it.
     pub fn open(&self, folder: &Path, is_trial: bool) -> io::Result<OwnedFd> {
         let (family, kind) = (AddressFamily::from_raw(self.family), SocketType::from_raw(self.kind));
@@ -142,9 +151,7 @@ impl Socket {
             Role::Connection { queued, has_ended } if !is_trial => broken_connection(family, kind, queued, *has_ended)?,
             _ => net::socket(family, kind, None)?,
         };
-        for (level, name, value) in &self.options {
-            set_option(&socket, *level, *name, value);
-        }
+        self.set_options(&socket);
         if let (Role::Endpoint { own, peer, is_listening }, false) = (&self.role, is_trial) {
             if let (Some(own @ Address::Internet(_)), Some(_)) = (own, peer) {
                 // It is a client, and could not send from an address that has gone with its machine.

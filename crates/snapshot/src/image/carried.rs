@@ -4,7 +4,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, Seek, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+use rustix::fs::{AtFlags, CWD, linkat};
 
 use super::files::{FileCatalog, FileId, OpenedFile};
 use super::pages::PageWriter;
@@ -49,6 +52,11 @@ impl OpenedFile {
 
     /// Puts the contents of an output's stand-in at its path. A trial does not, so that it leaves nothing behind.
     pub fn settle(&mut self) -> io::Result<()> {
+        if let Some(segment) = self.stands_in_for.take_if(|needed| needed.is_named_segment()) {
+            _ = fs::remove_file(&segment.path);
+            let unnamed = format!("/proc/thread-self/fd/{}", self.file.as_raw_fd());
+            return Ok(linkat(CWD, unnamed, CWD, &segment.path, AtFlags::SYMLINK_FOLLOW)?);
+        }
         let Some(needed) = self.stands_in_for.take().filter(|needed| needed.is_output()) else { return Ok(()) };
         needed.path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut made = File::options().write(true).create_new(true).mode(needed.mode).open(&needed.path)?;

@@ -1,6 +1,7 @@
 //! Folds an image and its deltas into the process as it was at the last cut.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::changes::{self, ZEROS};
 use super::delta::{self, Edit, Item, Summary, Tip};
@@ -111,20 +112,33 @@ impl Chain {
         images: &[(Index, &[u8])],
         mut place: impl FnMut(Place, &[u8]) -> Result<(), Refused>,
     ) -> Result<Tip, Refused> {
-        let (histories, mut digests) = (self.histories()?, Vec::new());
-        let mut give = |address: usize, pages: &[u8]| {
+        let mut digests = Vec::new();
+        self.read_pages(images, &(0..usize::MAX), |address, pages| {
             let each = (address..).step_by(PAGE_BYTES).zip(pages.chunks(PAGE_BYTES));
             digests.extend(each.map(|(address, page)| (address, digest(page))));
             let Some((slot, offset)) = carried::locate(address) else { return place(Place::Memory(address), pages) };
             let file = self.slots.iter().position(|it| *it == Some(slot.0)).ok_or_else(unreadable)?;
             place(Place::File(FileId(file), offset), pages)
-        };
+        })?;
+        digests.sort_unstable_by_key(|(address, _)| *address);
+        let files = self.manifest.requirements.files.iter().cloned().zip(self.slots.iter().copied()).collect();
+        Ok(Tip { link: self.link, chain_bytes: self.bytes, pages: digests, files })
+    }
+
+    /// The same for only those that are stored at the `wanted` addresses.
+    pub(crate) fn read_pages(
+        &self,
+        images: &[(Index, &[u8])],
+        wanted: &Range<usize>,
+        mut give: impl FnMut(usize, &[u8]) -> Result<(), Refused>,
+    ) -> Result<(), Refused> {
+        let histories = self.histories()?;
         let latest = |old: &[u8], history: &History| {
             let mut page = old.try_into().map_err(|_| unreadable())?;
             history.changes.iter().try_for_each(|change| changes::apply(change, &mut page)).ok_or_else(unreadable)?;
             Ok::<changes::Page, Refused>(page)
         };
-        read_pages(images, |start, pages| {
+        read_pages(images, wanted, |start, pages| {
             let mut from = 0;
             for (address, history) in histories.range(start..start + pages.len()) {
                 let offset = address - start;
@@ -138,30 +152,31 @@ impl Chain {
             }
             if from < pages.len() { give(start + from, &pages[from..]) } else { Ok(()) }
         })?;
-        for (address, history) in histories.iter().filter(|(_, it)| it.has_left_base && !it.changes.is_empty()) {
+        for (address, history) in
+            histories.range(wanted.clone()).filter(|(_, it)| it.has_left_base && !it.changes.is_empty())
+        {
             give(*address, &latest(&ZEROS, history)?)?;
         }
-        digests.sort_unstable_by_key(|(address, _)| *address);
-        let files = self.manifest.requirements.files.iter().cloned().zip(self.slots.iter().copied()).collect();
-        Ok(Tip { link: self.link, chain_bytes: self.bytes, pages: digests, files })
+        Ok(())
     }
 }
 
 fn assemble(items: &[&[u8]]) -> Option<(Manifest, Vec<Option<usize>>)> {
     let (mut requirements, mut process, mut regions, mut descriptors) = (None, None, Vec::new(), Vec::new());
-    let (mut files, mut slots) = (Vec::<NeededFile>::new(), Vec::new());
+    let (mut files, mut slots, mut members) = (Vec::<NeededFile>::new(), Vec::new(), Vec::new());
     for item in items {
         match postcard::from_bytes(item).ok()? {
             Item::Requirements(it) => requirements = Some(it),
             Item::File(file, slot) => _ = (files.push(file), slots.push(slot)),
             Item::Region(region) => regions.push(region),
             Item::Descriptor(descriptor) => descriptors.push(descriptor),
+            Item::Member(member) => members.push(member),
             Item::Process { bounds, vdso, first_thread } => process = Some((bounds, vdso, first_thread)),
         }
     }
     let (requirements, (bounds, vdso, first_thread)) = (requirements?.with_files(files), process?);
     Some((
-        Manifest { requirements, regions, pages: Default::default(), descriptors, bounds, vdso, first_thread },
+        Manifest { requirements, regions, pages: Default::default(), descriptors, bounds, vdso, first_thread, members },
         slots,
     ))
 }

@@ -14,6 +14,7 @@ use crate::Refused;
 use crate::arch::Context;
 use crate::descriptors::Descriptor;
 use crate::process::Bounds;
+use crate::tree::Member;
 
 /// Its last byte is the version of the format, which covers [`Tip`] too.
 const MAGIC: &[u8; 8] = b"upwlcut\x01";
@@ -32,6 +33,7 @@ pub enum Item {
         vdso: Range<usize>,
         first_thread: Context,
     },
+    Member(Member),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -15,11 +15,13 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::carried::{MAX_CARRIED_BYTES, MAX_SPARED_BYTES};
 use super::{Digest, Spares, digest};
+use crate::tree::Segment;
 
 /// A larger library is known by the digest that its linker gave it. PyTorch maps over 3 GB, and a machine that must
 /// answer within seconds cannot read them.
 const MAX_LIBRARY_READ_BYTES: u64 = 4 << 20;
 const STAND_IN: &str = "/memfd:stand-in";
+pub const SHARED_STAND_IN: &str = "/memfd:shared-stand-in";
 const READ_BYTES: usize = 256 << 10;
 /// A file that was changed more lately than this may change again and keep its time.
 const CLOCK_GRAIN: Duration = Duration::from_millis(20);
@@ -54,6 +56,8 @@ pub enum Purpose {
     Updated,
     /// The library that takes the image, as far as it is mapped. It is carried, since an upgrade replaces it.
     Engine,
+    /// A [`Segment`]. It is always made anew, and is given its path if it had an inode.
+    Shared,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,7 +106,26 @@ impl NeededFile {
     pub fn is_carried(&self) -> bool {
         let max_bytes = if self.inode.is_some() { MAX_CARRIED_BYTES } else { MAX_SPARED_BYTES };
         matches!(self.purpose, Purpose::Read | Purpose::Written) && self.bytes <= max_bytes
-            || self.purpose == Purpose::Engine
+            || matches!(self.purpose, Purpose::Engine | Purpose::Shared)
+    }
+
+    pub(super) fn is_named_segment(&self) -> bool {
+        self.purpose == Purpose::Shared && self.inode.is_some()
+    }
+
+    /// Any machine can make one again, and they come and go with each batch of a loader.
+    pub fn is_segment(&self) -> bool {
+        self.purpose == Purpose::Shared
+    }
+
+    fn open_segment(&self) -> io::Result<OpenedFile> {
+        let file = match self.path.parent().filter(|_| self.is_named_segment()) {
+            Some(folder) => {
+                File::options().read(true).write(true).mode(self.mode).custom_flags(libc::O_TMPFILE).open(folder)?
+            }
+            None => memfd_create(c"shared-stand-in", MemfdFlags::CLOEXEC)?.into(),
+        };
+        file.set_len(self.bytes).map(|()| OpenedFile { file, stands_in_for: Some(self.clone()) })
     }
 
     /// The caller answers for what the other file holds.
@@ -181,6 +204,9 @@ impl NeededFile {
     /// The file, its spare or its stand-in, or else what is lacking.
     pub fn open(&self, spares: Option<Spares>, boot: Digest) -> Result<OpenedFile, String> {
         let path = self.path.display();
+        if self.is_segment() {
+            return self.open_segment().map_err(|error| format!("shared memory for {path}: {error}"));
+        }
         if self.purpose == Purpose::Updated {
             // A later date of reading would be taken for another process's. Only the file's owner may leave none.
             let open = |flags| File::options().read(true).write(true).custom_flags(flags).open(&self.path);
@@ -261,13 +287,24 @@ pub struct FileCatalog<'a> {
     known: Vec<&'a NeededFile>,
     /// Whether the libraries among those are taken to be unchanged, as they are between cuts.
     pub trusts_libraries: bool,
+    pub segments: &'a [Segment],
+    /// The place among the files of each of those that has been added.
+    added_segments: Vec<(usize, FileId)>,
     boot: Digest,
     paused_at: SystemTime,
 }
 
 impl<'a> FileCatalog<'a> {
     pub fn new(known: Vec<&'a NeededFile>, paused_at: SystemTime) -> io::Result<Self> {
-        Ok(FileCatalog { files: Vec::new(), known, trusts_libraries: false, boot: boot()?, paused_at })
+        Ok(FileCatalog {
+            files: Vec::new(),
+            known,
+            trusts_libraries: false,
+            segments: &[],
+            added_segments: Vec::new(),
+            boot: boot()?,
+            paused_at,
+        })
     }
 
     pub fn into_needed(self) -> Vec<NeededFile> {
@@ -325,11 +362,31 @@ impl<'a> FileCatalog<'a> {
 
     /// Ahead of its mappings, none of which reaches beyond `mapped_bytes`.
     pub fn add_engine(&mut self, path: &Path, mapped_bytes: u64) -> io::Result<FileId> {
+        if let Some(place) = self.files.iter().position(|(it, _)| it.purpose == Purpose::Engine) {
+            return Ok(FileId(place));
+        }
         let add = |file: File| {
             let bytes = mapped_bytes.min(file.metadata()?.len());
             self.add(path, file, Some((Purpose::Engine, bytes)))
         };
         open(path).and_then(add).map_err(|error| named(path, error))
+    }
+
+    /// If this is one.
+    pub fn add_segment(&mut self, device: u64, inode: u64, name: &Path) -> io::Result<Option<FileId>> {
+        let Some(place) = self.segments.iter().position(|it| it.is(device, inode, name)) else { return Ok(None) };
+        if let Some((_, added)) = self.added_segments.iter().find(|(other, _)| *other == place) {
+            return Ok(Some(*added));
+        }
+        let (Segment { link, bytes, copy, .. }, id) = (&self.segments[place], FileId(self.files.len()));
+        // A cut knows a file from one to the next by its path.
+        let (path, inode) =
+            (link.clone().unwrap_or_else(|| format!("segment {inode}").into()), link.as_ref().map(|_| inode));
+        let (purpose, digest) = (Purpose::Shared, Digest::default());
+        let needed = NeededFile { path, bytes: *bytes, mode: 0o600, purpose, inode, born: None, digest, stamp: None };
+        self.files.push((needed, Some(copy.try_clone()?)));
+        self.added_segments.push((place, id));
+        Ok(Some(id))
     }
 
     pub fn add_updated(&mut self, path: &Path) -> FileId {

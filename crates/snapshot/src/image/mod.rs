@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::chain::{Chain, Place};
-pub use self::files::{FileCatalog, FileId, NeededFile, OpenedFile, is_stand_in};
+pub use self::files::{FileCatalog, FileId, NeededFile, OpenedFile, SHARED_STAND_IN, is_stand_in};
 use self::pages::Likenesses;
 pub use self::pages::{PageWriter, read_pages};
 pub use self::requirements::Requirements;
@@ -31,11 +31,14 @@ use crate::Refused;
 use crate::arch::Context;
 use crate::descriptors::Descriptor;
 use crate::process::Bounds;
+use crate::tree::{self, Member};
 
 /// Its last byte is the version of the format.
 const MAGIC: &[u8; 8] = b"upwlimg\x02";
 /// The manifest is followed by the likenesses of its pages, and its blocks are differences from those.
 const MAGIC_WITH_REFERENCE: &[u8; 8] = b"upwlimg\x03";
+/// The manifest is followed by its likenesses, if it has any, and by the members of its tree.
+const MAGIC_WITH_MEMBERS: &[u8; 8] = b"upwlimg\x04";
 const TRAILER_BYTES: usize = 8 + size_of::<Digest>() + MAGIC.len();
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -65,6 +68,15 @@ pub struct Manifest {
     /// Where the C library expects the kernel's functions for reading clocks.
     pub vdso: Range<usize>,
     pub first_thread: Context,
+    #[serde(skip)]
+    pub members: Vec<Member>,
+}
+
+/// The address space of one of an image's processes.
+pub struct Space {
+    pub regions: Vec<Region>,
+    pub bounds: Bounds,
+    pub vdso: Range<usize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,9 +93,30 @@ pub struct Region {
     pub advice: Vec<i32>,
 }
 
+impl Region {
+    /// From a member's own addresses to those at which it is stored.
+    pub fn moved_up(self, bytes: usize) -> Self {
+        Region { range: self.range.start + bytes..self.range.end + bytes, ..self }
+    }
+}
+
 impl Manifest {
+    pub fn space(&self, slot: usize, bounds: Bounds, vdso: Range<usize>) -> Space {
+        let stored = tree::addresses_of(slot);
+        let own =
+            |it: &Region| Region { range: it.range.start - stored.start..it.range.end - stored.start, ..it.clone() };
+        Space {
+            regions: self.regions.iter().filter(|it| stored.contains(&it.range.start)).map(own).collect(),
+            bounds,
+            vdso,
+        }
+    }
+
     pub fn encode_index(&self, likenesses: Option<Likenesses>) -> std::io::Result<Vec<u8>> {
         let (encoded, magic) = match likenesses {
+            _ if !self.members.is_empty() => {
+                (postcard::to_stdvec(&(self, likenesses, &self.members)), MAGIC_WITH_MEMBERS)
+            }
             None => (postcard::to_stdvec(self), MAGIC),
             Some(likenesses) => (postcard::to_stdvec(&(self, likenesses)), MAGIC_WITH_REFERENCE),
         };
@@ -107,7 +140,7 @@ impl Index {
     pub fn read(image: &[u8]) -> Result<Self, Refused> {
         let damaged = |why: &str| Refused::Damaged(why.into());
         let (rest, magic) = image.split_last_chunk().ok_or_else(|| damaged("it is cut short"))?;
-        if magic != MAGIC && magic != MAGIC_WITH_REFERENCE {
+        if ![MAGIC, MAGIC_WITH_REFERENCE, MAGIC_WITH_MEMBERS].contains(&magic) {
             return Err(damaged("it is cut short, or of another format"));
         }
         let split = || {
@@ -119,6 +152,10 @@ impl Index {
         let (packed, id) = intact.ok_or_else(|| damaged("its manifest does not match its digest"))?;
         let decode = |encoded: Vec<u8>| {
             let (manifest, rest) = postcard::take_from_bytes(&encoded).ok()?;
+            if magic == MAGIC_WITH_MEMBERS {
+                let (likenesses, members) = postcard::from_bytes(rest).ok()?;
+                return Some((Manifest { members, ..manifest }, likenesses));
+            }
             Some((manifest, (magic == MAGIC_WITH_REFERENCE).then(|| postcard::from_bytes(rest)).transpose().ok()?))
         };
         let decoded = zstd::decode_all(packed).ok().and_then(decode);

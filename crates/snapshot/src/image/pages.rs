@@ -228,9 +228,10 @@ pub fn digests_by_address(indexes: &[Index]) -> Result<Vec<(usize, Digest)>, Ref
     Ok(digests)
 }
 
-/// Gives `place` every run of pages in the first image, and its address. The others must include those that it needs.
+/// Gives `place` each run of the first image's pages at the `wanted` addresses. The others must include those that it needs.
 pub fn read_pages(
     images: &[(Index, &[u8])],
+    wanted: &std::ops::Range<usize>,
     mut place: impl FnMut(usize, &[u8]) -> Result<(), Refused>,
 ) -> Result<(), Refused> {
     let damaged = |why: &str| Refused::Damaged(why.into());
@@ -238,7 +239,7 @@ pub fn read_pages(
     let holders = [newest.id].into_iter().chain(newest.needs().iter().copied());
     let mut holders = holders.map(|id| Blocks::of(id, images)).collect::<Result<Vec<_>, _>>()?;
     let mut runs_by_block = BTreeMap::<_, Vec<&Run>>::new();
-    for run in &newest.manifest.pages.runs {
+    for run in newest.manifest.pages.runs.iter().filter(|run| wanted.contains(&run.address)) {
         runs_by_block.entry((run.first.image as usize, run.first.page as usize / BLOCK_PAGES)).or_default().push(run);
     }
     let mut block = Vec::with_capacity(BLOCK_PAGES);

@@ -42,6 +42,10 @@ impl Requirements {
         Requirements { files, ..self }
     }
 
+    pub(crate) fn path_of(&self, file: super::FileId) -> &Path {
+        &self.files[file.0].path
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("they were decoded from an index")
     }
@@ -52,10 +56,16 @@ impl Requirements {
 
     /// Whether a machine that would do for the one would do for the other.
     pub fn are_like(&self, other: &Requirements) -> bool {
-        let rest = |it: &Requirements| it.clone().with_files(Vec::new());
-        let have_same_files = self.files.len() == other.files.len()
-            && self.files.iter().zip(&other.files).all(|(one, other)| one.is_same_need(other));
-        have_same_files && rest(self) == rest(other)
+        let rest = |it: &Requirements| Requirements { files: Vec::new(), paths: Vec::new(), ..it.clone() };
+        rest(self) == rest(other) && self.are_among(other) && other.are_among(self)
+    }
+
+    /// As to files and paths, in any order. Most are at the same places.
+    fn are_among(&self, other: &Requirements) -> bool {
+        let is_there = |(place, file): (usize, &NeededFile)| {
+            file.is_segment() || other.files.iter().skip(place).chain(&other.files).any(|it| it.is_same_need(file))
+        };
+        self.files.iter().enumerate().all(is_there) && self.paths.iter().all(|path| other.paths.contains(path))
     }
 
     /// Each is the path of a file of the image, and that of another to be used in its place unchecked.

@@ -3,12 +3,13 @@
 use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 use std::{ptr, slice};
 
+use crate::tree::ids::MAX_MEMBERS;
 use crate::{Resumed, sys};
 
 const MAX_OWNERS: usize = 1 << 16;
 
 /// It is followed by the numbers of the descriptors, the note, the length and the bytes of a chain's sequel,
-/// and then the count and the addresses of the owners of locks.
+/// the count and the addresses of the owners of locks, and then the count of the members, each with its slot and its ID.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Handover {
@@ -26,6 +27,7 @@ pub struct Draft<'a> {
     pub is_trial: bool,
     pub sequel: &'a [u8],
     pub owners: &'a [usize],
+    pub members: &'a [(usize, i32)],
 }
 
 impl Draft<'_> {
@@ -34,7 +36,7 @@ impl Draft<'_> {
             + size_of_val(descriptors)
             + note.len()
             + max_sequel_bytes
-            + (2 + MAX_OWNERS) * size_of::<usize>()
+            + (3 + MAX_OWNERS + 2 * MAX_MEMBERS) * size_of::<usize>()
     }
 
     pub fn encode(&self, scaffold: &std::ops::Range<usize>) -> Vec<u8> {
@@ -43,7 +45,9 @@ impl Draft<'_> {
         let start: Vec<u8> = header.into_iter().flat_map(usize::to_ne_bytes).chain(descriptors).collect();
         let owners = &self.owners[..self.owners.len().min(MAX_OWNERS)];
         let owners: Vec<u8> = [owners.len()].iter().chain(owners).flat_map(|word| word.to_ne_bytes()).collect();
-        [&start, self.note, &self.sequel.len().to_ne_bytes(), self.sequel, &owners].concat()
+        let members = self.members.iter().flat_map(|&(slot, id)| [slot, id as usize]);
+        let members: Vec<u8> = [self.members.len()].into_iter().chain(members).flat_map(usize::to_ne_bytes).collect();
+        [&start, self.note, &self.sequel.len().to_ne_bytes(), self.sequel, &owners, &members].concat()
     }
 }
 
@@ -78,6 +82,19 @@ impl Handover {
         unsafe {
             let count = Self::sequel(address).as_ptr_range().end.cast::<usize>();
             (1..=count.read_unaligned()).map(move |place| count.add(place).read_unaligned())
+        }
+    }
+
+    /// # Safety
+    /// As for `at`.
+    pub unsafe fn members(address: usize) -> impl Iterator<Item = (usize, i32)> {
+        // SAFETY: `Draft::encode` laid them out so.
+        unsafe {
+            let owners = Self::sequel(address).as_ptr_range().end.cast::<usize>();
+            let count = owners.add(owners.read_unaligned() + 1);
+            let pairs = (0..count.read_unaligned())
+                .map(move |place| count.add(1).cast::<[usize; 2]>().add(place).read_unaligned());
+            pairs.map(|[slot, id]| (slot, id as i32))
         }
     }
 

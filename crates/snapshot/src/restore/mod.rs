@@ -17,11 +17,31 @@ use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
 
 use self::handover::Draft;
 pub use self::handover::Handover;
-use self::staging::Staging;
+pub use self::staging::Staging;
 use crate::descriptors::Reopened;
 use crate::image::{Chain, Index, OpenedFile, Place, Spares, carried, read_pages};
 use crate::threads::{Rseq, or_die};
-use crate::{Refused, process, sys};
+use crate::tree::{self, Revival};
+use crate::{Refused, arch, process, sys};
+
+/// Those of the images and the deltas that are being restored.
+pub struct Pages<'a> {
+    images: &'a [(Index, &'a [u8])],
+    chain: Option<&'a Chain>,
+}
+
+impl Pages<'_> {
+    pub fn read_memory(
+        &self,
+        wanted: &std::ops::Range<usize>,
+        place: impl FnMut(usize, &[u8]) -> Result<(), Refused>,
+    ) -> Result<(), Refused> {
+        match self.chain {
+            Some(chain) => chain.read_pages(self.images, wanted, place),
+            None => read_pages(self.images, wanted, place),
+        }
+    }
+}
 
 /// Turns this process into the one whose image is the first of `images`. The others must include those that it needs.
 /// Its `capture` returns with `note` and `pass`, or the `cut` that made the last of the `deltas` which follow that image.
@@ -126,10 +146,12 @@ unsafe fn replace_process(
     let directory = rustix::fs::open(directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
 
     let max_sequel_bytes = chain.as_ref().map_or(0, |chain| chain.max_sequel_bytes(base));
-    let mut staging = Staging::map(manifest, &files, Draft::bytes(note, pass, max_sequel_bytes))?;
+    let space = manifest.space(0, manifest.bounds, manifest.vdso.clone());
+    let mut staging = Staging::map(&space, &files, Draft::bytes(note, pass, max_sequel_bytes))?;
     let mut fill = |place, pages: &[u8]| match place {
         Place::File(file, offset) => Ok(files[file.0].fill(offset, pages)?),
-        Place::Memory(address) => staging.fill(address, pages),
+        Place::Memory(address) if tree::addresses_of(0).contains(&address) => staging.fill(address, pages),
+        Place::Memory(_) => Ok(()),
     };
     let sequel = match &chain {
         Some(chain) => {
@@ -138,28 +160,44 @@ unsafe fn replace_process(
         None => {
             let place =
                 |address| carried::locate(address).map_or(Place::Memory(address), |(file, at)| Place::File(file, at));
-            read_pages(&indexed, |address, pages| fill(place(address), pages)).map(|()| Vec::new())?
+            read_pages(&indexed, &(0..usize::MAX), |address, pages| fill(place(address), pages)).map(|()| Vec::new())?
         }
     };
     assert!(sequel.len() <= max_sequel_bytes);
     let owners = staging.find_owners_of_locks()?;
     staging.redirect_vdso()?;
     if !is_trial {
+        Revival::await_predecessors(&manifest.members);
         files.iter_mut().try_for_each(OpenedFile::settle)?;
     }
     let place_of_sockets = (!is_trial).then_some(&*manifest.requirements.directory);
-    let descriptors = Reopened::open(&manifest.descriptors, &files, &own_descriptors, pass, place_of_sockets)?;
-    let handover =
-        Draft { note, descriptors: descriptors.passed().collect(), is_trial, sequel: &sequel, owners: &owners };
-    let switch = staging.finish(&handover)?;
+    let mut descriptors = Reopened::open(manifest, &files, &own_descriptors, pass, place_of_sockets)?;
+
+    let mask = sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
+    let prepare = || -> Result<_, Refused> {
+        let pages = Pages { images: &indexed, chain: chain.as_ref() };
+        // SAFETY: the caller's promise.
+        let revived =
+            unsafe { Revival { manifest, pages: &pages, files: &files, descriptors: &descriptors }.run(&staging) }?;
+        descriptors.give_back(&manifest.members);
+        descriptors.open_processes(|old| Ok(revived.new_id(&manifest.members, old)))?;
+        let (passed, members) = (descriptors.passed().collect(), &revived.ids);
+        let handover = Draft { note, descriptors: passed, is_trial, sequel: &sequel, owners: &owners, members };
+        let handover = handover.encode(&staging.scaffold());
+        let switch = staging.finish(&handover, &[arch::set_thread_pointer(manifest.first_thread.thread_pointer)])?;
+        if !is_trial {
+            revived.keep(&manifest.members);
+        }
+        Ok(switch)
+    };
+    let switch = prepare().inspect_err(|_| _ = sys::set_signal_mask(mask))?;
 
     // From here there is no way back.
-    sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
     or_die(rustix::process::fchdir(directory).map_err(Into::into));
     or_die(Rseq::find().map_or(Ok(()), Rseq::unregister));
     // SAFETY: this process's own code has run for the last time, and the caller trusts the image's.
     unsafe {
         or_die(descriptors.install());
-        switch.run()
+        switch.run(manifest.first_thread.stack)
     }
 }

@@ -6,11 +6,10 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::{io, ptr, slice};
 
-use super::handover::Draft;
 use super::vdso;
 use crate::Refused;
 use crate::arch::{self, Call};
-use crate::image::{Manifest, OpenedFile, Region};
+use crate::image::{OpenedFile, Region, Space};
 use crate::maps::{self, Mapping};
 use crate::process::Bounds;
 use crate::sys::{PAGE_BYTES, syscall};
@@ -22,10 +21,11 @@ const ZONE_STEP: usize = 1 << 30;
 /// Calls of the switch besides one for each region.
 const OTHER_CALLS: usize = 16;
 const READ_WRITE: usize = (libc::PROT_READ | libc::PROT_WRITE) as usize;
+const MOVE: usize = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as usize;
 const NO_FILE: usize = usize::MAX;
 
 pub struct Staging<'a> {
-    manifest: &'a Manifest,
+    space: &'a Space,
     zone: Range<usize>,
     scaffold: Range<usize>,
     /// This process's vDSO and the pages that it reads, which must keep their distances.
@@ -34,6 +34,8 @@ pub struct Staging<'a> {
     places: Vec<usize>,
     /// Each within one region.
     filled: Vec<Range<usize>>,
+    /// The regions that began with the pages of a parent's, in order.
+    inherited: Vec<Range<usize>>,
 }
 
 /// The last step, ready to run.
@@ -44,18 +46,26 @@ pub struct Switch<'a> {
 }
 
 impl<'a> Staging<'a> {
-    pub fn map(manifest: &'a Manifest, files: &[OpenedFile], handover_bytes: usize) -> Result<Self, Refused> {
+    pub fn map(space: &'a Space, files: &[OpenedFile], handover_bytes: usize) -> Result<Self, Refused> {
         let kernel_pages: Vec<_> = maps::own()?.into_iter().filter(|it| it.is_vdso() || it.is_vvar()).collect();
         let kernel_bytes = kernel_pages.last().map_or(0, |last| last.range.end - kernel_pages[0].range.start);
-        let calls_bytes = (manifest.regions.len() + OTHER_CALLS) * size_of::<Call>();
+        let calls_bytes = (space.regions.len() + OTHER_CALLS) * size_of::<Call>();
         let scaffold_bytes =
             (PAGE_BYTES + size_of::<Bounds>() + calls_bytes + handover_bytes).next_multiple_of(PAGE_BYTES);
-        let regions_bytes: usize = manifest.regions.iter().map(|region| region.range.len()).sum();
-        let zone = reserve(scaffold_bytes + kernel_bytes + regions_bytes, &manifest.regions)?;
+        let regions_bytes: usize = space.regions.iter().map(|region| region.range.len()).sum();
+        let zone = reserve(scaffold_bytes + kernel_bytes + regions_bytes, &space.regions)?;
         let scaffold = zone.start..zone.start + scaffold_bytes;
         let mut place = scaffold.end + kernel_bytes;
-        let mut staging = Staging { manifest, zone, scaffold, kernel_pages, places: Vec::new(), filled: Vec::new() };
-        for region in &manifest.regions {
+        let mut staging = Staging {
+            space,
+            zone,
+            scaffold,
+            kernel_pages,
+            places: Vec::new(),
+            filled: Vec::new(),
+            inherited: Vec::new(),
+        };
+        for region in &space.regions {
             staging.map_region(region, place, files)?;
             staging.places.push(place);
             place += region.range.len();
@@ -81,29 +91,91 @@ impl<'a> Staging<'a> {
         Ok(())
     }
 
+    /// For a fork of the process that has the `parent`. Pages that are the same in both then stay shared, as they were.
+    ///
+    /// # Safety
+    /// The parent's memory must not be used again in this process.
+    pub unsafe fn inherit(&mut self, parent: &Staging) -> io::Result<()> {
+        for (region, &place) in self.space.regions.iter().zip(&self.places) {
+            let (start, number) = (region.range.start, parent.number_at(region.range.start));
+            let kind = |it: &Region| {
+                let file = it.file.map(|(file, offset)| (file, offset + (start - it.range.start) as u64));
+                (it.has_pages && !it.is_shared).then(|| (file, it.grows_down, it.advice.clone()))
+            };
+            let theirs = parent.space.regions.get(number).filter(|it| it.range.start <= start);
+            if let Some(theirs) = theirs.filter(|theirs| kind(theirs).is_some() && kind(theirs) == kind(region)) {
+                let (from, bytes) = (parent.place_of(start), theirs.range.end.min(region.range.end) - start);
+                // SAFETY: the caller's promise, and the place is within the zone.
+                unsafe { syscall(libc::SYS_mremap, [from, bytes, region.range.len(), MOVE, place]) }?;
+                self.inherited.push(region.range.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Once all pages are in place, it gives up those that only its parent has.
+    pub fn drop_unfilled(&mut self) -> io::Result<()> {
+        self.filled.sort_unstable_by_key(|range| range.start);
+        for &Range { mut start, end } in &self.inherited {
+            let within = self.filled[self.filled.partition_point(|it| it.start < start)..].iter();
+            for next in within.take_while(|it| it.start < end).chain([&(end..end)]) {
+                if start < next.start {
+                    // SAFETY: it is within the zone, and nothing borrows it now.
+                    unsafe {
+                        syscall(
+                            libc::SYS_madvise,
+                            [self.place_of(start), next.start - start, libc::MADV_DONTNEED as usize],
+                        )
+                    }?;
+                }
+                start = next.end;
+            }
+        }
+        Ok(())
+    }
+
+    /// Of the first region that ends beyond the address.
+    fn number_at(&self, address: usize) -> usize {
+        self.space.regions.partition_point(|region| region.range.end <= address)
+    }
+
+    fn place_of(&self, address: usize) -> usize {
+        let number = self.number_at(address);
+        self.places[number] + (address - self.space.regions[number].range.start)
+    }
+
     fn is_filled(&self, region: &Region) -> bool {
-        region.has_pages || region.range.end == self.manifest.vdso.start
+        region.has_pages || region.range.end == self.space.vdso.start
     }
 
     /// The staged memory that is to be at `address`, as far as the end of its region.
     fn at(&mut self, address: usize) -> Result<&mut [u8], Refused> {
-        let number = self.manifest.regions.partition_point(|region| region.range.end <= address);
-        let region = self.manifest.regions.get(number).filter(|it| it.range.start <= address && self.is_filled(it));
+        let region = self
+            .space
+            .regions
+            .get(self.number_at(address))
+            .filter(|it| it.range.start <= address && self.is_filled(it));
         let range = &region.ok_or_else(|| Refused::Damaged(format!("no region holds {address:#x}")))?.range;
-        let start = ptr::with_exposed_provenance_mut(self.places[number] + (address - range.start));
+        let start = ptr::with_exposed_provenance_mut(self.place_of(address));
         // SAFETY: it was mapped writable, and only this borrow of `self` reaches it.
         Ok(unsafe { slice::from_raw_parts_mut(start, range.end - address) })
     }
 
     pub fn fill(&mut self, mut address: usize, mut bytes: &[u8]) -> Result<(), Refused> {
         while !bytes.is_empty() {
-            let room = self.at(address)?;
+            let next = self.inherited.get(self.inherited.partition_point(|range| range.end <= address));
+            let (is_inherited, room) = (next.is_some_and(|range| range.start <= address), self.at(address)?);
             let (part, rest) = bytes.split_at(bytes.len().min(room.len()));
-            // One call costs less than a fault for each page. Older kernels refuse it.
-            let populate = [room.as_ptr().addr(), part.len(), libc::MADV_POPULATE_WRITE as usize];
-            // SAFETY: it changes no contents.
-            _ = unsafe { syscall(libc::SYS_madvise, populate) };
-            room[..part.len()].copy_from_slice(part);
+            if is_inherited {
+                let pages = room[..part.len()].chunks_mut(PAGE_BYTES).zip(part.chunks(PAGE_BYTES));
+                pages.filter(|(old, new)| old != new).for_each(|(old, new)| old.copy_from_slice(new));
+            } else {
+                // One call costs less than a fault for each page. Older kernels refuse it.
+                let populate = [room.as_ptr().addr(), part.len(), libc::MADV_POPULATE_WRITE as usize];
+                // SAFETY: it changes no contents.
+                _ = unsafe { syscall(libc::SYS_madvise, populate) };
+                room[..part.len()].copy_from_slice(part);
+            }
             self.filled.push(address..address + part.len());
             (address, bytes) = (address + part.len(), rest);
         }
@@ -112,7 +184,7 @@ impl<'a> Staging<'a> {
 
     /// Once all pages are in place. See [`owners`].
     pub fn find_owners_of_locks(&mut self) -> Result<Vec<usize>, Refused> {
-        let (mut found, regions) = (Vec::new(), &self.manifest.regions);
+        let (mut found, regions) = (Vec::new(), &self.space.regions);
         for range in std::mem::take(&mut self.filled) {
             let region = &regions[regions.partition_point(|region| region.range.end <= range.start)];
             if region.protection as i32 & libc::PROT_WRITE != 0 {
@@ -129,7 +201,7 @@ impl<'a> Staging<'a> {
     }
 
     pub fn redirect_vdso(&mut self) -> Result<(), Refused> {
-        let old = self.manifest.vdso.clone();
+        let old = self.space.vdso.clone();
         if old.is_empty() {
             return Ok(());
         }
@@ -143,15 +215,20 @@ impl<'a> Staging<'a> {
         Ok(())
     }
 
-    pub fn finish(self, handover: &Draft) -> io::Result<Switch<'a>> {
-        let staged = self.manifest.regions.iter().zip(&self.places);
+    /// It has the switch, and outlasts it.
+    pub fn scaffold(&self) -> Range<usize> {
+        self.scaffold.clone()
+    }
+
+    /// The `last_calls` are made once the memory is in place.
+    pub fn finish(self, handover: &[u8], last_calls: &[Call]) -> io::Result<Switch<'a>> {
+        let staged = self.space.regions.iter().zip(&self.places);
         for (region, &place) in staged.clone().filter(|(region, _)| self.is_filled(region)) {
             // SAFETY: it is within the zone, and nothing borrows it now.
             unsafe { syscall(libc::SYS_mprotect, [place, region.range.len(), region.protection as usize]) }?;
         }
         let (code, bounds) = (self.scaffold.start, self.scaffold.start + PAGE_BYTES);
-        let moves = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as usize;
-        let move_to = |from, bytes, to| [libc::SYS_mremap as usize, from, bytes, bytes, moves, to, 0];
+        let move_to = |from, bytes, to| [libc::SYS_mremap as usize, from, bytes, bytes, MOVE, to, 0];
         let unmap = |start: usize, end: usize| [libc::SYS_munmap as usize, start, end - start, 0, 0, 0, 0];
         let mut calls: Vec<Call> = Vec::new();
         for Mapping { range, .. } in &self.kernel_pages {
@@ -159,8 +236,9 @@ impl<'a> Staging<'a> {
         }
         calls.extend([unmap(0, self.zone.start), unmap(self.zone.end, arch::ADDRESS_SPACE_END)]);
         calls.extend(staged.map(|(region, &place)| move_to(place, region.range.len(), region.range.start)));
-        calls.extend([Bounds::set_from(bounds), arch::set_thread_pointer(self.manifest.first_thread.thread_pointer)]);
-        assert!(calls.len() <= self.manifest.regions.len() + OTHER_CALLS);
+        calls.push(Bounds::set_from(bounds));
+        calls.extend(last_calls);
+        assert!(calls.len() <= self.space.regions.len() + OTHER_CALLS);
 
         let calls_at = bounds + size_of::<Bounds>();
         let handover_at = calls_at + size_of_val(&calls[..]);
@@ -168,8 +246,8 @@ impl<'a> Staging<'a> {
         let calls = unsafe {
             syscall(libc::SYS_mprotect, [code, self.scaffold.len(), READ_WRITE])?;
             put(code, arch::switch_code());
-            put(bounds, &[self.manifest.bounds]);
-            put(handover_at, &handover.encode(&self.scaffold));
+            put(bounds, &[self.space.bounds]);
+            put(handover_at, handover);
             syscall(libc::SYS_mprotect, [code, PAGE_BYTES, (libc::PROT_READ | libc::PROT_EXEC) as usize])?;
             put(calls_at, &calls)
         };
@@ -187,10 +265,9 @@ impl Drop for Staging<'_> {
 impl Switch<'_> {
     /// # Safety
     /// This must be the only thread, with signals blocked, and the kernel must have no cause to write to its memory.
-    pub unsafe fn run(self) -> ! {
-        let Staging { scaffold, manifest, .. } = &self.staging;
+    pub unsafe fn run(self, stack: usize) -> ! {
         // SAFETY: the calls spare the zone, and leave the image's memory and thread pointer in place.
-        unsafe { arch::switch(scaffold.start, self.calls, manifest.first_thread.stack, self.handover) }
+        unsafe { arch::switch(self.staging.scaffold.start, self.calls, stack, self.handover) }
     }
 }
 

@@ -21,7 +21,7 @@ use rustix::thread::futex;
 
 use self::registration::Registration;
 pub use self::registration::Rseq;
-use self::waits::Wait;
+pub use self::waits::Wait;
 use crate::Declined;
 use crate::arch::{self, Context};
 use crate::process::SignalAction;

@@ -131,9 +131,13 @@ impl Wait {
         let Some(deadline) = self.monotonic_deadline() else { return };
         // SAFETY: the thread gave this address to the kernel as a `timespec`, which it had just worked out.
         let deadline = unsafe { &mut *ptr::with_exposed_provenance_mut::<libc::timespec>(deadline) };
-        let ns = deadline.tv_nsec + by_ns(deadline.tv_sec.saturating_mul(NS_PER_S));
-        deadline.tv_sec = deadline.tv_sec.saturating_add(ns.div_euclid(NS_PER_S)).max(0);
-        deadline.tv_nsec = ns.rem_euclid(NS_PER_S);
+        let by_ns = by_ns(deadline.tv_sec.saturating_mul(NS_PER_S));
+        [deadline.tv_sec, deadline.tv_nsec] = sys::later([deadline.tv_sec, deadline.tv_nsec], by_ns);
+    }
+
+    /// Its address, for a call of another process.
+    pub fn monotonic_deadline_of(number: c_long, arguments: [usize; 6]) -> Option<usize> {
+        Wait { number, arguments, stack: 0, instruction: 0, slept: None }.monotonic_deadline()
     }
 
     /// Its address, and whether it is on the monotonic clock.

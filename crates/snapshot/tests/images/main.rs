@@ -9,6 +9,7 @@ mod memory;
 mod sockets;
 mod support;
 mod threads;
+mod trees;
 
 #[global_allocator]
 static ALLOCATOR: upwell_snapshot::Allocator<std::alloc::System> = upwell_snapshot::Allocator(std::alloc::System);

@@ -16,9 +16,10 @@ const RESUMED: i32 = 42;
 pub fn alone(test: impl FnOnce(&Path)) {
     if std::env::var_os(ALONE).is_some() {
         let folder = tempfile::tempdir().unwrap();
-        // Even as root, the tests have no privileges.
+        // Even as root, the tests have no privileges, nor have the programs that they run.
         let none = CapabilitySet::empty();
         set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none }).unwrap();
+        rustix::thread::set_no_new_privs(true).unwrap();
         return assert_eq!(in_fork(|| test(folder.path())), 0);
     }
     let mut again = Command::new(std::env::current_exe().unwrap());

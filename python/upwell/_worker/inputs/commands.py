@@ -75,6 +75,13 @@ def has_helpers() -> bool:
     return is_child or any(helper.returncode is None for helper in list(_helpers))
 
 
+def note_helpers_files() -> None:
+    """Ahead of a snapshot, after which no replay would have them make those again."""
+    for helper in list(_helpers):
+        if helper.returncode is None:
+            helper._upwell_child.note_files()
+
+
 def note_conversation() -> None:
     """The step talks to something in a way that is not recorded. If that is a child, a replay will need it."""
     Recorder.note_unrecorded()
@@ -160,6 +167,10 @@ class _Watch:
                 paths.append(handle.path)
                 owned.appended.pop(handle.path, None)
         self._before = {path: _state_of(path) for path in paths if not path.startswith("/dev/") or "/shm/" in path}
+
+    def note_made(self) -> None:
+        for path in [path for path, state in self._before.items() if state is None and _state_of(path)]:
+            owned.note_all(path)
 
     def end(self) -> _Trace:
         changed = [path for path, state in self._before.items() if _state_of(path) != state]
@@ -364,6 +375,9 @@ class _Child:
         if after_exit and self.has_exited:
             after_exit(sys._getframe())
         return answer
+
+    def note_files(self) -> None:
+        self._watch.note_made()
 
     def note_progress(self) -> None:
         """It has ended once it has exited and nothing more can be read of it."""

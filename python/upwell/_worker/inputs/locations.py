@@ -10,7 +10,7 @@ import socket
 import sys
 from typing import Any
 
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
 from upwell._recording import locate, told
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import addresses, datagrams, outside, owned, sites, sockets
@@ -53,6 +53,8 @@ def note_former_pid(pid: int) -> None:
 def present_pid(pid: Any) -> Any:
     if not told or type(pid) is not int:
         return pid
+    if pid.bit_length() < 32 and (child := Noise.present_child(pid)) != pid:
+        return child
     return _real_pid() if ("getpid", pid) in told else _real_parent() if ("getppid", pid) in told else pid
 
 

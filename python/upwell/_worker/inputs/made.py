@@ -27,19 +27,20 @@ has_news = False
 on_write: Callable[[str], None] | None = None
 
 
-def note(path: Any) -> None:
+def note(path: Any, *, step: bytes | None = None) -> None:
+    """A thread that runs no step says for which `step` it was made."""
     global has_news
-    has_news = True
+    has_news, task = True, step if step and process.actor is None else _task()
     with contextlib.suppress(OSError, TypeError, KeyError):  # Another thread may be here too.
         path = os.path.abspath(os.fsdecode(path))
         if on_write:
             on_write(path)
         if "/.cache/" not in path and "/__pycache__" not in path:
-            if _task() not in _unsynced:
+            if task not in _unsynced:
                 _unsynced.clear()
-            _unsynced.setdefault(_task(), set()).add(path)
+            _unsynced.setdefault(task, set()).add(path)
             paths = _latest.setdefault(os.path.dirname(path), {})
-            paths[path] = _task()
+            paths[path] = task
             for noted, limit in (paths, _MAX_PATHS), (_latest, _MAX_FOLDERS):
                 for oldest in list(noted)[:-limit]:
                     del noted[oldest]

@@ -15,7 +15,7 @@ from typing import Any
 from upwell._native import Recorder
 from upwell._recording import site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, disks, outside, sites
+from upwell._worker.inputs import branches, disks, made, outside, sites
 from upwell._worker.inputs.outside import Request
 
 _BY_FIRST_PATH = "os.remove", "os.rmdir", "os.mkdir", "os.truncate", "shutil.rmtree", "sqlite3.connect"
@@ -54,9 +54,11 @@ def _wrap(branch: Any, function: Any) -> Any:
     return functools.partial(_watch, (branch.step, branch.id), function)
 
 
-def _log(result: bytes, has_failed: bool, paths: list[str]) -> None:
+def _log(step: bytes, result: bytes, has_failed: bool, paths: list[str]) -> None:
     if Recorder.is_recording():
         Request(_SITE).end((result, has_failed, [(path, disks.disk_of(path) if path else ()) for path in paths]))
+        for path in paths:  # A savepoint may hold the pool, and only a replay would make them on another disk.
+            made.note(path, step=step)
         if paths:
             outside.save()
 
@@ -141,7 +143,7 @@ def _arrive(step: bytes, number: int, result: bytes, paths: list[str]) -> Any:
 def _note(step: bytes, number: int, result: bytes, has_failed: bool, paths: list[str]) -> None:
     # A result that holds a descriptor or shared memory can be received only once.
     if (branch := _lately.get(step)) and b"multiprocessing" not in result:
-        branches.run_as(branch.sibling(number), _log, result, has_failed, paths)
+        branches.run_as(branch.sibling(number), _log, step, result, has_failed, paths)
 
 
 def _adapt_pools(module: Any) -> None:

@@ -1,7 +1,7 @@
 """Weights & Biases has a child process write each run's file, and that writes nothing if the file is there already.
 
-No image holds a child, so a job with a run is replayed from before it began that, under the same name, and logs all of
-it again. The file of the life that was lost is put aside, where `wandb sync` does not look.
+A job that has no snapshot is replayed from before it began its run, under the same name, and logs all of it
+again. The file of the life that was lost is put aside, where `wandb sync` does not look.
 """
 
 from __future__ import annotations

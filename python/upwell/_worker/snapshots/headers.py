@@ -11,12 +11,15 @@ from collections.abc import Collection
 from typing import Any
 
 from upwell._process import attached, process
+from upwell._worker import leftovers
 from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks, made
 from upwell._worker.snapshots import substitutes
 from upwell._worker.snapshots.writing import Header
 
 _STORE_MAPPINGS = ["/memfd:upwell"]
+_CACHE_MAPPINGS = ["/mesa_shader_cache/index", "/hsperfdata_"]
+"""Mesa's hints of which shaders it has compiled, and a JVM's counters. No result rests on sharing them."""
 _GAUGES = re.compile(r"/proc/(loadavg|\d+/task/\d+/schedstat)")
 """What the session reads for its own sake, and opens again."""
 
@@ -83,4 +86,6 @@ def exclusions(left: Collection[int]) -> dict[str, Any]:
         "inherit_fds": [it for it in streams if it in left or streams[it] == _streams.get(it)],
         "leave_fds": [it for it in (*left, *_gauges()) if it not in streams],
         "leave_mappings": _STORE_MAPPINGS,
+        "cache_mappings": _CACHE_MAPPINGS,
+        "carries_children": leftovers.may_carry_children,
     }

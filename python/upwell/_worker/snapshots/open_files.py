@@ -178,6 +178,8 @@ class OpenFiles:
             if other.path and owned.is_rebuilt(other.path) and all(other is not it for _, it, _ in saved):
                 other.note_reopening(is_gone=False)
         for file, handle, contents in saved if is_restored else ():
+            if not file.status.st_nlink and not fcntl.fcntl(file.descriptor, fcntl.F_GETFL) & os.O_PATH:
+                continue  # It has come back with the children that share it.
             try:
                 path = moved.get(file.path) or owned.find(file.path)
                 opened, is_gone = _reopen(file._replace(path=path), contents), False

@@ -1,11 +1,14 @@
-"""psutil knows a process by its PID and the time when that began. One that stood for this process goes on doing so."""
+"""What stood for this process by its PID goes on doing so once it is restored."""
 
 from __future__ import annotations
 
+import contextlib
 import gc
 import os
 import sys
 from typing import Any
+
+from upwell._native import Noise
 
 
 class OwnProcess:
@@ -14,7 +17,28 @@ class OwnProcess:
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
+        if is_restored:
+            self._tell_psutil()
+            self._tell_multiprocessing()
+
+    def _tell_psutil(self) -> None:
+        """It knows a process by its PID and the time when that began."""
         kind: Any = getattr(sys.modules.get("psutil"), "Process", None)
-        for kept in gc.get_referrers(kind) if is_restored and isinstance(kind, type) else ():
-            if type(kept) is kind and vars(kept).get("_pid") == self._pid:
-                vars(kept).update(vars(kind()), _hash=vars(kept).get("_hash"))  # It may be a key.
+        for kept in gc.get_referrers(kind) if isinstance(kind, type) else ():
+            known = vars(kept).get("_pid", 0) if type(kept) is kind else 0
+            if (
+                present := os.getpid() if known == self._pid else Noise.present_child(known)
+            ) != known or known == self._pid:
+                with contextlib.suppress(sys.modules["psutil"].Error):  # A child may have ended since.
+                    vars(kept).update(vars(kind(present)), _hash=vars(kept).get("_hash"))  # It may be a key.
+
+    def _tell_multiprocessing(self) -> None:
+        """It would take this process for a fork, which may neither join those children nor clean up after them."""
+        if util := sys.modules.get("multiprocessing.util"):
+            for owner, name in (
+                (util.process._dangling.copy(), "_parent_pid"),
+                (util._finalizer_registry.copy().values(), "_pid"),
+            ):
+                for kept in owner:
+                    if getattr(kept, name) == self._pid:
+                        setattr(kept, name, os.getpid())

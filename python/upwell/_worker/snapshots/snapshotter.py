@@ -448,6 +448,7 @@ class Snapshotter:
             self._scratch.put_back()
             self.cuts.begin_again()
             signals.restore_timers(timers)
+            _native.Leftovers.release_restored()
         elif is_rehearsal:
             os.close(outcome[0].file)
             del outcome  # That ends the writer.
@@ -503,6 +504,7 @@ class Snapshotter:
                 "updated_files": [*self.locked_files.reopened(), *self.open_files.maps],
                 "copied_files": self.open_files.removed_maps,
                 "copy_ranges": holdings.ranges,
+                "holds_children": True,  # Or else they might wake a thread before it has a session and its files.
                 **exclusions([*left, *holdings.descriptors]),
             }
             with contextlib.nullcontext() if is_rehearsal else self.cuts.spare_cutter() as cutter:

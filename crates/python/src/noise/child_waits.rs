@@ -1,0 +1,67 @@
+//! Waits for a restored child by the ID that it had, and tells of its end by that too.
+//!
+//! These take the places of the C library's functions from the start, since a thread may be waiting in one at a cut.
+
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{io, mem, ptr};
+
+use libc::{id_t, idtype_t, pid_t, rusage, siginfo_t};
+use upwell_snapshot::ids;
+
+/// The real ones. The engine's own imports would hide the calls from the net.
+pub static WAIT4: AtomicUsize = AtomicUsize::new(0);
+pub static WAITID: AtomicUsize = AtomicUsize::new(0);
+
+/// It waits again if the process was restored in the middle of it.
+fn by_present_id(known: pid_t, wait: impl Fn(pid_t) -> c_int) -> c_int {
+    loop {
+        let present = ids::present(known);
+        let (result, error) = (wait(present), io::Error::last_os_error().raw_os_error());
+        if result != -1 || error != Some(libc::ECHILD) || ids::present(known) == present {
+            return result;
+        }
+    }
+}
+
+pub unsafe extern "C-unwind" fn wait4(id: pid_t, status: *mut c_int, options: c_int, usage: *mut rusage) -> pid_t {
+    type Real = unsafe extern "C-unwind" fn(pid_t, *mut c_int, c_int, *mut rusage) -> pid_t;
+    // SAFETY: it is the function that the caller meant, with its arguments.
+    match by_present_id(id, |id| unsafe {
+        mem::transmute::<usize, Real>(WAIT4.load(Relaxed))(id, status, options, usage)
+    }) {
+        1.. if id > 0 => id,
+        ended => ids::known(ended),
+    }
+}
+
+pub unsafe extern "C-unwind" fn wait3(status: *mut c_int, options: c_int, usage: *mut rusage) -> pid_t {
+    // SAFETY: as for the function that the caller meant.
+    unsafe { wait4(-1, status, options, usage) }
+}
+
+pub unsafe extern "C-unwind" fn waitpid(id: pid_t, status: *mut c_int, options: c_int) -> pid_t {
+    // SAFETY: as above.
+    unsafe { wait4(id, status, options, ptr::null_mut()) }
+}
+
+pub unsafe extern "C-unwind" fn wait(status: *mut c_int) -> pid_t {
+    // SAFETY: as above.
+    unsafe { waitpid(-1, status, 0) }
+}
+
+pub unsafe extern "C-unwind" fn waitid(kind: idtype_t, id: id_t, info: *mut siginfo_t, options: c_int) -> c_int {
+    type Real = unsafe extern "C-unwind" fn(idtype_t, id_t, *mut siginfo_t, c_int) -> c_int;
+    const SENDER_OFFSET: usize = 16;
+    let known = if [libc::P_PID, libc::P_PGID].contains(&kind) { id as pid_t } else { 0 };
+    // SAFETY: as above. On success the kernel has filled in the details, whose sender is there.
+    unsafe {
+        let real = mem::transmute::<usize, Real>(WAITID.load(Relaxed));
+        let result =
+            by_present_id(known, |present| real(kind, if known == 0 { id } else { present as id_t }, info, options));
+        if result == 0 && !info.is_null() {
+            info.byte_add(SENDER_OFFSET).cast::<pid_t>().write(ids::known((*info).si_pid()));
+        }
+        result
+    }
+}

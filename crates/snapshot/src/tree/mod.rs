@@ -1,0 +1,121 @@
+//! The descendants of a process, which its images and cuts hold too. Each is a *member* of its *tree*.
+//!
+//! A member may run any program, so it is stopped and asked about itself by `ptrace`. It has a *slot*, and its regions
+//! and pages are stored as though they lay that far beyond the process's own addresses. Its descriptors are borrowed
+//! for the pause, and described with the process's own. So deltas, references and channels need to know little of it.
+
+mod borrowing;
+mod copies;
+mod description;
+pub mod ids;
+mod revival;
+mod segments;
+mod status;
+mod stopping;
+mod tracee;
+mod translation;
+
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::copies::{Copies, end_copies};
+pub use self::revival::{Revival, release_children};
+pub use self::segments::Segment;
+pub use self::stopping::{Living, Tree};
+use crate::arch::Registers;
+use crate::process::{Bounds, SignalAction};
+
+const SLOT_BITS: u32 = 48;
+
+/// Where the memory of the member with this slot is stored. The process itself has the slot 0.
+pub fn addresses_of(slot: usize) -> Range<usize> {
+    slot << SLOT_BITS..(slot + 1) << SLOT_BITS
+}
+
+/// One comes after its parent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub slot: usize,
+    id: i32,
+    /// Its first ID, if it has been restored before.
+    known_as: i32,
+    /// Tells it from a later process with its ID.
+    started_ticks: u64,
+    parent: i32,
+    group: i32,
+    session: i32,
+    /// Whether it stays stopped once it is restored.
+    is_held: bool,
+    life: Life,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Life {
+    /// Nobody has waited for this status yet.
+    Ended(i32),
+    Running(Box<State>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct State {
+    pub bounds: Bounds,
+    pub vdso: Range<usize>,
+    pub descriptors: Vec<Held>,
+    /// The first is its main thread.
+    threads: Vec<Thread>,
+    directory: PathBuf,
+    umask: u32,
+    /// Of the signals whose actions are not the defaults.
+    actions: Vec<(i32, SignalAction)>,
+    pending_signals: u64,
+    timers: [[i64; 4]; 3],
+    /// Those that differ from the process's.
+    limits: Vec<(u32, [u64; 2])>,
+    /// How much more than the process's.
+    niceness: i32,
+    has_optional_registers: bool,
+    stopped_ns: i64,
+}
+
+/// A member's descriptor.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Held {
+    pub number: RawFd,
+    pub closes_on_exec: bool,
+    /// The process's descriptor for the same open file.
+    pub original: RawFd,
+    /// Whether the process had borrowed that from this member.
+    pub is_lent: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Thread {
+    id: i32,
+    name: Vec<u8>,
+    registers: Registers,
+    vector_registers: Vec<u8>,
+    mask: u64,
+    pending_signals: u64,
+    id_address: usize,
+    robust_list: [usize; 2],
+    signal_stack: [usize; 3],
+    /// The area, its size and its signature.
+    rseq: [usize; 3],
+    parent_death_signal: i32,
+}
+
+impl Member {
+    pub fn state(&self) -> Option<&State> {
+        match &self.life {
+            Life::Running(state) => Some(state),
+            Life::Ended(_) => None,
+        }
+    }
+
+    pub fn descriptors(&self) -> &[Held] {
+        self.state().map_or(&[], |state| &state.descriptors)
+    }
+}

@@ -1,0 +1,33 @@
+# An image holds a job's child processes
+
+**Problem.** An image or a cut declined any process that had a child. So an actor with an `AsyncVectorEnv`, a `DataLoader`, a simulator behind a pipe or a Weights & Biases run replayed its whole life,
+and died or went on with another state if the child answered otherwise. This entry is about `crates/snapshot/src/tree`.
+
+## How it works
+
+- **The thread that pauses the process stops its descendants by `ptrace`.** What `/proc` does not show, such as signal handlers, each is made to ask for by a system call.
+- **A child's pages are stored as though they lay 2^48 bytes further up for each slot.** So digests, references, deltas and the ledger needed no change, and a fork's pages are stored once with its parent's.
+- **A child's descriptors are borrowed** by `pidfd_getfd`. A pipe between two children then has both ends in one table, which images could already hold.
+- **Unnamed shared memory travels as a carried file does,** and is one new object at a restore. A semaphore that had a name is given it again.
+- **For an image each child forks a copy that never runs.** For a cut it gives the process a `userfaultfd` for its memory.
+- **A restore forks the tree again.** Each fork switches to its memory as the process does, starting from its parent's pages, so that what they had shared is shared again. The process then traces it, to start its threads.
+
+## Options
+
+| Question | Weighed, on paper | Chosen |
+|---|---|---|
+| Who stops a child? | A preloaded library with a signal handler, as in the process itself. It misses static programs, and any that clears its environment | `ptrace` |
+| Who traces? | The image's writer. Yama lets only an ancestor do so | The process, once its threads are stopped: one in `waitpid` would be told of the stop |
+| How does a child keep its ID? | `clone3` can choose one, for root, if it is free. A user and PID namespace needs the worker inside too, and Docker and Ubuntu refuse it. A seccomp filter needs a supervisor for life, and `no_new_privs` | It gets a new one. Each place in its C library and its program that makes a call about a process is sent through some 500 bytes that have a table |
+| Which way is an ID translated? | Swapping old and new is exact for forks. But an ID that was learnt from `/proc` or from the parent would then lead to a stranger | Old to new in arguments, and new to old in results. A later child that is given an old ID keeps it |
+
+The worker itself keeps its real ID, as before. Its waits are replaced from the start, since a thread may be in one at a cut, and `multiprocessing` is told that it is still the parent.
+
+## Wrong guesses
+
+- **That `mov eax, N; syscall` finds every such call.** Go makes `getppid` by a function that takes the number. So wandb's service found another parent, and ended. Three such functions are now known by their last instructions, and the table of duties is read as the call is made.
+- **That one translator for each range of the C library would find room.** The engine's own patches split that into many, in a fork, and there was one gap near them.
+- **That children may run as soon as they are restored.** One that ended woke a thread of the worker, which logged a line before the session had been taken over, and the worker panicked. After an image they now stay stopped until the worker is whole.
+- **That a delta needs what its image did.** They listed their files in other orders, so every delta was thrown away for a new image, and a call took 300 to 1,100 ms.
+- **That an unnamed socket has no address.** It was read as an empty abstract one, and the second child could not bind it.
+
