@@ -19,4 +19,7 @@ To record the collections has not been tried. Close such objects explicitly.
 The first run records the call in which a finalizer first made one, and nothing is held from there on. To keep such objects from the collector was rejected, since those that free memory or files would pile up.
 To submit at once, outside the history, would repeat the call after a second death.
 
-**Still open.** An actor with threads or coroutines: `finalizer_calls_first_beside_a_thread.py`.
+**What stayed open.** An actor with threads or coroutines: `finalizer_calls_first_beside_a_thread.py`.
+
+**Third fix.** Where an actor takes turns, a finalizer's call enters no history. Its digest is noted among the turns, and a replay leaves out one call for each note, whenever its collector comes to them (`_worker/overlap/finalizing.py`).
+The note is what keeps a second death from repeating it. `finalizer_calls_elsewhere_beside_a_thread.py` collects at other places in each of two replays.

@@ -237,6 +237,8 @@ class Recipe:
     units, with CPUs under `CPU`. A `max_retries` of -1 is unlimited. A malformed node ID raises `ValueError`.
     """
 
+    @property
+    def digest(self) -> bytes: ...
     @staticmethod
     def task(
         label: str,

@@ -14,6 +14,11 @@ pub struct Recipe(pub upwell_client::Recipe);
 
 #[pymethods]
 impl Recipe {
+    #[getter]
+    fn digest(&self) -> Vec<u8> {
+        self.0.digest(Default::default(), &[]).0.into()
+    }
+
     #[staticmethod]
     fn task(
         label: String,

@@ -1,5 +1,4 @@
-# Bug R116: open.
-# Symptom: "ActorDiedError"
+# Bug R116: fixed.
 """An actor has a thread. Its methods make objects that are in cycles, and whose `__del__` makes a call. The collector
 first runs in its replay, and the actor is dead for good. It should go on, and each call be made once."""
 

@@ -99,7 +99,7 @@ impl Recipe {
         matches!(self.kind, Kind::Actor(..))
     }
 
-    pub(crate) fn digest(&self, args: Digest, needs: &[ObjectId]) -> Digest {
+    pub fn digest(&self, args: Digest, needs: &[ObjectId]) -> Digest {
         needs.iter().fold(Hash::from(self.digest).then(args), |hash, need| hash.then_bytes(&need.to_bytes())).into()
     }
 

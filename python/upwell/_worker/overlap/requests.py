@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import _thread
 import contextlib
+import gc
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from typing import TYPE_CHECKING, Any
@@ -16,6 +17,7 @@ from upwell import _futures
 from upwell._errors import is_error
 from upwell._native import Performer, Session
 from upwell._recording import unrecorded
+from upwell._worker.overlap import finalizing
 from upwell._worker.overlap.spawning import here
 
 if TYPE_CHECKING:
@@ -25,6 +27,7 @@ _begin_batch, _end_batch = Session.begin_batch, Session.end_batch
 
 
 def intercept() -> None:
+    gc.callbacks.append(finalizing.note_phase)
     for name in ("submit", "put"):
         _wrap(Session, name, _make)
     for name in ("kill", "lookup", "list_names", "group_layout"):
@@ -45,6 +48,8 @@ def _wrap(owner: Any, name: str, in_turn: Callable[..., Any]) -> None:
         strand = here.strand
         if strand is None or strand.is_pinned:
             return original(*args)
+        if here.is_collecting and strand.turns.is_recorded:
+            return finalizing.request(strand, name, original, *args)
         try:
             return in_turn(strand, original, *args)
         finally:

@@ -31,6 +31,8 @@ _ANCHOR = 6
 """From this the actor's clock can go on on another machine."""
 _RESTART = 8
 """A replay kept only this many of the entries before."""
+FINALIZED = 9
+"""A finalizer made the call that has this digest."""
 
 Point = tuple[int, int]
 """How often a strand's own code has asked to synchronise, and how far into the latest request the strand is."""
@@ -76,6 +78,8 @@ class Script:
         self._lanes: dict[bytes, Lane] = {}
         self.owed: collections.Counter[Lane] = collections.Counter()
         """How many calls have yet to come for each."""
+        self.finalized: collections.Counter[bytes] = collections.Counter()
+        """The calls that finalizers made in earlier runs, and have not come to in this one."""
         self.is_abandoned = False
         self.has_gaps = False
         """Calls that took turns have failed since, and are left out."""
@@ -93,6 +97,8 @@ class Script:
             if entry.kind == _RESTART:
                 del entries[entry.detail :]
                 self.has_gaps = True
+            elif entry.kind == FINALIZED:
+                self.finalized[entry.detail] += 1
             else:
                 entries.append(entry._replace(place=len(entries)))
         void = {step + suffix for step in skipped for suffix in (b"", CANCELLATION, UNWINDING)}

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 class _Here(threading.local):
     strand: Strand | None = None
+    is_collecting = False
 
 
 here = _Here()
