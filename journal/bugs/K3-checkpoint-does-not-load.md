@@ -22,5 +22,9 @@ And it tries only the last instance of each class, cannot be done beside a GPU, 
 **Second fix.** An object of pure Python is saved with all its attributes, so if its own function refuses them at a restore it is made blank and given them (`_make_or_blank`). That costs no trial, and works beside a GPU.
 A native object with hooks of an unknown library has no such way, so every one is tried in a fork with every pickle.
 
-**Still open.** Beside a GPU there is no trial, and hooks that are themselves native are not tried. `checkpoints/replys_pickle_of_a_native_object_does_not_load.py` shows it.
+**What stayed open.** Beside a GPU there is no trial, and hooks that are themselves native are not tried. `checkpoints/replys_pickle_of_a_native_object_does_not_load.py` shows it.
 To keep the calls behind such a pickle until it has been loaded once has not been tried.
+
+**Third fix.** An object whose hooks are native, and of no known library, is now tried with every pickle too, and that program is right. It costs such an actor a fork for each pickle.
+
+**Still open.** Beside a GPU there is no trial, since a fork cannot use one.

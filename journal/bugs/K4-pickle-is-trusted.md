@@ -57,3 +57,6 @@ An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and 
 No list will be whole. Such an actor is one with a GPU, a writable map or a database in WAL mode, one with a socket or a child
 process once it has worked for some twenty seconds, and one with threads for the call that could not be replayed. [K11](K11-actors-on-real-libraries.md) took open files, other databases and HTTP connections off that list.
 The rest have state outside the process, which no image holds, so the only other choice is to keep all of their calls for ever.
+
+**Where the user has asked for pickles** this is no bug any more, but [a limit of the promise](../../docs/guarantees.md#what-is-not-promised). A pickle is asked for because it holds only chosen objects, and so loads in a fresh process on any machine.
+What holds all the rest is an image, which that user has declined. The program now has a GPU in place of that choice.

@@ -24,5 +24,9 @@ a library's single `Unit` came back as a second one, and `is` gave a wrong answe
 **Second fix.** The hooks of a class of pure Python were asked once, only to learn that they make a new instance. That is now asked in a fork whose descriptors all lead nowhere, and which ends if it tries to change a file (`are_hooks_needless`).
 It has two seconds. With any other answer, or none, they are asked in the actor as before.
 
-**Still open.** Hooks whose answer is needed are run on the living object: those that name a function to make it, those of a native class, and the actor's own. `checkpoints/reducer_harms_live_object.py` shows it.
+**What stayed open.** Hooks whose answer is needed are run on the living object: those that name a function to make it, those of a native class, and the actor's own. `checkpoints/reducer_harms_live_object.py` shows it.
 To put the attributes back afterwards was rejected: a hook that flushes a buffer, or closes a file, would then be undone by half.
+
+**Third fix.** The fork also calls the function that a `__reduce__` names. If that makes a new instance which nothing else refers to, the attributes do as well, and the hook is never run in the actor.
+
+**Still open.** The actor's own hooks, a native class's, and those that look their object up: `checkpoints/actors_own_hook_harms_it.py`.

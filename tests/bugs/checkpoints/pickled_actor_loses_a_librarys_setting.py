@@ -1,6 +1,6 @@
 # Bug K4: open.
 # Symptom: "got False, expected"
-"""An actor has asked for pickles. After its node's death the scheme that it had added to `urllib.parse` is gone, and
+"""An actor has pickles for a GPU. After its node's death the scheme that it had added to `urllib.parse` is gone, and
 nothing is said. It should still be there."""
 
 import urllib.parse
@@ -9,7 +9,7 @@ from harness import *
 from _tools import *
 
 
-@ray.remote(checkpoint="pickle")
+@ray.remote(num_gpus=1)
 class Server:
     def __init__(self):
         urllib.parse.uses_relative.append("s3")
@@ -20,7 +20,7 @@ class Server:
 
 
 def main():
-    start()
+    start(3, 2, "--gpus", 1)
     server = Server.remote()
     get(server.__ray_ready__.remote())
     lose("Server")

@@ -1,5 +1,4 @@
-# Bug K7: open.
-# Symptom: "got {}, expected"
+# Bug K7: fixed.
 """An actor that has pickles keeps a library's table, whose `__reduce__` drops its unsaved edits. A checkpoint runs
 that hook on the live object. The edits should stay. The control has images."""
 

@@ -1,5 +1,4 @@
-# Bug K3: open.
-# Symptom: "got ActorDiedError"
+# Bug K3: fixed.
 """A reply's pickle holds a native object, whose own hooks make a pickle that does not load. The actor dies for good. It
 should come back."""
 

@@ -79,6 +79,15 @@ def has_unknown_hooks(kind: type) -> bool:
     return not all(origins.is_known(hook) and not hook.__qualname__.startswith("EzPickle") for hook in hooks)
 
 
+@functools.lru_cache(_CACHED_CLASSES)
+def has_unknown_native_hooks(kind: Any) -> bool:
+    def is_such(name: str) -> bool:
+        owner = next((base for base in kind.__mro__ if name in vars(base)), object)
+        return not _is_in_python(kind, name) and owner.__module__ != "builtins" and not origins.is_known(owner)
+
+    return any(map(is_such, _HOOKS))
+
+
 def _is_in_python(kind: type, method: str) -> bool:
     return type(getattr(kind, method, None)) is FunctionType
 

@@ -177,6 +177,10 @@ class StatePickler(Pickler):
         self.holders.append(holder)
         return NotImplemented
 
+    def _note_unsure(self, obj: Any) -> Any:
+        self.unsure.append(obj)
+        return NotImplemented
+
     def _reduce_outside(self, opened: Any) -> Any:
         self.outside.append(opened)
         return _REDUCERS[type(opened)](opened)
@@ -229,6 +233,8 @@ class StatePickler(Pickler):
             self.hooked[kind] = obj
             if kind not in known.rebuilt and not instances.loads_without_hooks(obj, ()):
                 self.unsure.append(obj)
+        elif instances.has_unknown_native_hooks(kind):
+            self.unsure.append(obj)
         return instances.reduce_by_hooks(obj, reduced, known.rebuilt.get(kind, ()))
 
     def _reduce_definition(self, definition: Any) -> Any:
@@ -308,6 +314,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return instances.reduce_error, False
     if instances.is_plain(kind) and (not is_a_librarys or kind.__module__ == "argparse"):
         return instances.reduce_plain, False
+    if way is Way.STOCK and instances.has_unknown_native_hooks(kind):
+        return "_note_unsure", is_a_librarys
     if way is Way.STOCK and not issubclass(kind, set | frozenset):
         return "_reduce_known" if instances.may_drop_attributes(kind) else None, is_a_librarys
     return "_reduce_instance", is_a_librarys

@@ -8,6 +8,7 @@ import re
 import signal
 import sys
 import warnings
+import weakref
 from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
@@ -105,9 +106,19 @@ def are_hooks_needless(obj: Any) -> bool:
             os.dup2(nowhere, descriptor)
         reduced = instances.ask_hooks(obj)
         has_handle = any(is_handle(*attribute) for attribute in instances.left_out(obj, reduced).items())
-        return _ALL_IS_WELL if instances.makes_a_new_instance(obj, reduced) and not has_handle else ""
+        is_new = instances.makes_a_new_instance(obj, reduced) or _gives_a_new_one_each_time(obj, reduced)
+        return _ALL_IS_WELL if is_new and not has_handle else ""
 
     return _in_fork(ask, _QUESTION_LIMIT_S) == _ALL_IS_WELL
+
+
+def _gives_a_new_one_each_time(obj: Any, reduced: Any) -> bool:
+    """Of the function that a reduction names, which might look the object up, or enter it in a table."""
+    if type(reduced) is not tuple:
+        return False
+    made, bare = reduced[0](*reduced[1]), object()
+    is_unshared = sys.getrefcount(made) == sys.getrefcount(bare) and not weakref.getweakrefcount(made)
+    return type(made) is type(obj) and is_unshared
 
 
 def _in_fork(work: Callable[[int], str], limit_s: int) -> str:
