@@ -6,5 +6,8 @@
 
 **Cause.** A replay that departs from the log connects after all, and needs the answers that it has already used to come again (`_worker/inputs/conversations.py`). A greeting with a session's number does not. Bare sockets had this already.
 
-**Still open** (`replay_says_something_else_over_tls.py`). To go on regardless would build on answers of another session. The cure is to run the step once more without that entry, which has not been tried.
+**What stayed open** (`replay_says_something_else_over_tls.py`). To go on regardless would build on answers of another session. The cure is to run the step once more without that entry, which has not been tried.
 TLS stays recorded, since otherwise every such conversation is sent twice, in silence.
+
+**Fix.** The replay marks that entry void, and gives way to another worker, which holds the conversation afresh. Its program is warned, as for any that [was under way](../unknown-outcomes.md).
+A call that has been answered can log nothing new. If that says something else, it rests on what was neither recorded nor saved, which is [R540](R540-no-cut-can-be-had.md).

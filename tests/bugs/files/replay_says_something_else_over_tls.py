@@ -1,5 +1,4 @@
-# Bug F257: open.
-# Symptom: "a replay has used answers that the server no longer"
+# Bug F257: fixed.
 """A task sends a mail over TLS, and its worker dies later. The server's greeting has a session's number, and the mail
 has something that is not recorded. The task raises. Right: it returns, at worst with two mails sent."""
 

@@ -25,7 +25,8 @@ from select import POLLIN, POLLOUT
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._native import Recorder
+from upwell._native import Performer, Recorder
+from upwell._process import attached, process, thread
 from upwell._recording import excused, recall, record, site_of, with_excused_methods
 from upwell._worker.inputs import branches, datagrams, entropy, outside, repeats, responses, sites
 from upwell._worker.inputs.outside import Request
@@ -35,7 +36,7 @@ _ANSWER_BYTES = 100
 """What it takes to keep an empty one."""
 _HANDSHAKE = b"\x16\x03"
 """Of TLS that is not `ssl.SSLSocket`'s, and so is seen only encrypted, by keys that native code has drawn."""
-_WAS_SILENT = 1
+_WAS_SILENT, _IS_VOID = 1, 2
 _PATIENCE_S, _TICK_S = 5.0, 0.001
 _UNFOLLOWED = "fileno", "detach", "recvfrom", "recvfrom_into", "recvmsg", "recvmsg_into", "sendto"
 _ADDRESSES = "getpeername", "getsockname"
@@ -227,6 +228,7 @@ class _Replay(_Conversation):
                     self.wire.shake_hands()
                     wire = self.wire
                 elif isinstance(answer.content, bytes) and not _comes_again(wire, sock, answer.content):
+                    self._begin_again()
                     outside.report_change("what it received on a socket")
                     raise ConnectionResetError("a replay has used answers that the server no longer gives")
             wire.sendall(sock, self._sent[position:])
@@ -234,6 +236,19 @@ class _Replay(_Conversation):
                 _raw.shutdown(sock, self._how)
         finally:
             sock.settimeout(timeout)
+
+    def note_unrecorded_use(self) -> None:
+        pass
+
+    def _begin_again(self) -> None:
+        """In another worker, which holds this conversation afresh. It returns if the step can log nothing new."""
+        is_open = process.actor is None or (thread.run is not None and not thread.run.finished)
+        if self.site is not None and is_open and Recorder.is_recording():
+            record(self.site ^ _IS_VOID, None)
+            Recorder.save()
+            Performer(attached().session).report_outdated()
+            while True:
+                time.sleep(_PATIENCE_S)
 
     def send(self, sock: Any, name: str, data: Any, *args: Any) -> Any:
         self._sent += (sent := bytes_of(data))
@@ -349,8 +364,11 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     past = recall(place := sites.at(frame, "connect", outside.describe(address)))
     site = past[0] if past else record(place, _new_site())
     request = Request(site)
+    while request.is_logged and recall(site ^ _IS_VOID):
+        request = Request(site)
     if request.is_logged:
-        _open[id(sock)] = _Replay(address, *request.outcome())
+        _open[id(sock)] = replay = _Replay(address, *request.outcome())
+        replay.site = site
         return None
     if may_die_too(str(host)):
         return _raw.connect(sock, address)
@@ -405,7 +423,8 @@ def _held_by_client(frame: FrameType | None, sock: Any) -> Any:
 def _connect_inner(outer: _Conversation | None, sock: Any, address: Any) -> None:
     """The server expects both or neither, so they are logged as one."""
     if isinstance(outer, _Replay) and outer.inner:
-        _open[id(sock)] = _Replay(address, *outer.inner.pop(0))
+        _open[id(sock)] = inner = _Replay(address, *outer.inner.pop(0))
+        inner.site = outer.site
         return
     if outer and not isinstance(outer, _Replay):
         outer.inner.append(None)
