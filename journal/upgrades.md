@@ -65,8 +65,7 @@ The Python files are read into the template's memory, so any image or cut has th
 
 **Images of format 35** hold neither. The restoring worker maps the old library from a kept copy, through memory, so that the next image copies it. The old process has no code to redirect its imports,
 but it unpickles a note from the worker that it replaces, and a pickle can run code: the note installs the same importer. So the kept release is needed only until that actor's next image.
-An image of format 35 that does not name its library by its installed path is not recognised, and its late imports get the new files. That takes a library that was replaced under the running
-cluster, as by a `pip install` before `upwell down`, or one that the first release had itself restored from a spare.
+An image of format 35 that does not name its library by its installed path was not recognised at first: see [K400](bugs/K400-gaps-in-the-first-upgrade.md).
 Shipping the old Python files in the wheel would not remove the step, since every build of the library differs.
 
 The warning that a node lacks something went only to the program that made the actor, which for a detached one is long gone. It now goes to the node's log too, and `upwell list` points there.

@@ -144,6 +144,36 @@ def test_its_backup_opens_and_a_node_without_that_release_says_what_to_do_and_lo
     installed.check_imaged()
 
 
+def test_an_image_that_was_taken_after_pip_had_run_imports_nothing_of_the_new_release(installed):
+    installed.install_first_release(installed.site)
+    installed.install_first_release(installed.prefix / "upwell-35")
+    installed.begin_work()
+    installed.up(3, 2)
+    installed.ask_imaged("read")
+    [library] = installed.package.glob("*.so")
+    os.replace(shutil.copy(library, installed.folder), library)
+    installed.ask_imaged("draw")
+    installed.digest = installed.ask_imaged("read")
+    installed.down()
+    installed.install_this_release()
+    installed.start_upgraded()
+    installed.check_imaged()
+
+
+def test_its_folder_is_refused_by_another_python(installed):
+    installed.install_first_release(installed.site)
+    installed.up(1, 1, "--copies", 1)
+    program = f"import upwell; upwell.init({installed.address!r}); upwell.get(upwell.remote(lambda: 1).remote())"
+    installed.run("-c", program)
+    installed.down()
+    installed.install_this_release()
+    ours = "/python{}{}.zip".format(*sys.version_info).encode()
+    for segment in Path(installed.directory).rglob("*.wal"):
+        segment.write_bytes(segment.read_bytes().replace(ours, b"/python399.zip"))
+    done = subprocess.run(installed.command_line("up"), capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 1 and "3.99" in done.stderr
+
+
 def test_its_tapes_turns_and_savepoints_are_replayed_as_they_were_recorded(installed):
     installed.install_first_release(installed.site)
     installed.up(3, 2)

@@ -12,6 +12,7 @@ import importlib.util
 import io
 import os
 import sys
+import time
 from collections.abc import Container
 from importlib.machinery import FileFinder, ModuleSpec, SourceFileLoader
 from types import CodeType, ModuleType
@@ -47,6 +48,19 @@ def serve(folder: str, sources: dict[str, bytes]) -> None:
     sys.path_hooks.insert(0, finder_for)
     for entry in [it for it in sys.path_importer_cache if str(it).startswith(folder)]:
         del sys.path_importer_cache[entry]
+
+
+def serve_first_release(kept: tuple[str, str], sources: dict[str, bytes] | None) -> None:
+    """For a restored process that holds none of its files. `kept` is where they should be, and how to get them."""
+    if any(getattr(hook, "__qualname__", "") == "serve.<locals>.finder_for" for hook in sys.path_hooks):
+        return
+    folder, copy = sys.modules["upwell"].__path__[0], os.path.join(kept[0], "upwell")
+    if not sources and not os.path.isdir(copy):
+        os.write(2, f"upwell: a restored snapshot waits for {kept[1]}\n".encode())
+        while not os.path.isdir(copy):
+            time.sleep(1)
+        time.sleep(5)  # It is being filled.
+    serve(folder, sources or read(copy))
 
 
 class _Finder(FileFinder):

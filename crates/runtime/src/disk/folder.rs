@@ -9,6 +9,7 @@ use upwell_link::{Fingerprint, Key, private};
 use upwell_protocol::{Files, NodeId, Volume, codec::READABLE_VERSIONS};
 use upwell_store::copies::{closed_to_first_release, format_of};
 
+use super::first_python::{FRONT_OF_BLOB_BYTES, versions_in};
 use super::{At, DRAFT_SUFFIX};
 use crate::{Error, os};
 
@@ -80,6 +81,15 @@ impl Folder {
     /// Refuses a folder that has another Python's bytecode, which would crash the workers.
     pub fn claim_for_python(&self, version: &str) -> Result<(), Error> {
         let refusal = |found| Error::OtherPython { dir: self.path.clone(), found, wanted: version.to_owned() };
+        if !self.path.join(PYTHON_FILE).exists() {
+            let mut found = versions_in(&self.volume(Volume::Log), u64::MAX);
+            if !found.contains(version) {
+                found.extend(versions_in(&self.blobs(), FRONT_OF_BLOB_BYTES));
+            }
+            if let Some(other) = found.last().filter(|_| !found.contains(version)) {
+                return Err(refusal(other.clone()));
+            }
+        }
         self.mark(PYTHON_FILE, version, refusal)
     }
 

@@ -4,6 +4,7 @@ pub mod direct;
 pub mod pulse;
 
 mod cached;
+mod first_python;
 mod folder;
 mod growing;
 mod scrub;

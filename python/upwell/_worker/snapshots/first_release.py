@@ -17,6 +17,8 @@ from typing import Any, NamedTuple
 from upwell import _native
 from upwell._worker import own_source
 
+_OURS = os.path.dirname(os.path.dirname(own_source.__file__))
+_PROGRAM = Path(own_source.__file__).read_text() + "\nserve_first_release(kept, sources)"
 _KEPT_IN = os.path.join(sys.prefix, "upwell-35")
 _SOURCES_SHA256 = "094e1d8433ddb91e82bf7c04aba7d0417dab9f1eed16af624f558c9137452ab0"
 _LACK = (
@@ -37,12 +39,13 @@ class Engine(NamedTuple):
         return [_LACK] if self.folder and self.sources is None else []
 
     def around(self, note: object) -> object:
-        """What unpickles as the note, once it has had the restored process import from these sources."""
-        if self.sources is None:
-            return note
-        program = Path(own_source.__file__).read_text() + "\nserve(folder, sources)"
-        scope = {"__name__": "upwell._worker.own_source", "folder": self.folder, "sources": self.sources}
-        code = _Call(compile, program, os.path.join(self.folder, "_worker", "own_source.py"), "exec")
+        """What unpickles as the note, once it has had the restored process import from these sources.
+
+        An image of format 35 does not name its library if that had been replaced or was a spare. Only its process can
+        then tell that it is one.
+        """
+        scope = {"__name__": "upwell._worker.own_source", "kept": (_KEPT_IN, _LACK), "sources": self.sources}
+        code = _Call(compile, _PROGRAM, os.path.join(self.folder or _OURS, "_worker", "own_source.py"), "exec")
         return _Call(operator.getitem, (_Call(exec, code, scope), note), 1)
 
 
