@@ -29,7 +29,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
-[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [deltas of one](cuts.md) · [its children](process-trees.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
+[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
 
 **Scheduling.** [Who runs next](who-runs-next.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
@@ -90,7 +90,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C18](bugs/C18-abort-at-exit.md): the driver died of SIGABRT as it exited.
 - [C19](bugs/C19-a-tasks-actors-outlive-their-program.md): actors that a task made outlived their program.
 - [C50](bugs/C50-replay-frees-an-actor.md): a replay freed an actor that its task could still reach.
-- [C145](bugs/C145-failed-call-had-dropped-a-handle.md): a call that was given up took its actor back to a handle whose actor had ended. **Still open, in whole or in part.**
+- [C145](bugs/C145-failed-call-had-dropped-a-handle.md): a call that was given up took its actor back to a handle whose actor had ended.
 - [C147](bugs/C147-replay-cancelled-again.md): a replay's `cancel` interrupted its child a second time.
 - [C148](bugs/C148-cancel-went-round.md): a recursive cancel went round for ever in a history that named its own step.
 - [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work.
@@ -140,7 +140,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F250](bugs/F250-staging-folder-is-renamed.md): a restored task missed the staging folder that it had renamed.
 - [F251](bugs/F251-replay-wrote-back-a-stale-table.md): a replay wrote back a stale table by Polars.
 - [F252](bugs/F252-subclass-of-a-raw-file-broke-commands.md): a subclass of `io.FileIO` made every later command raise.
-- [F257](bugs/F257-replay-says-something-else-over-tls.md): a replay that says something else over TLS raises. **Still open, in whole or in part.**
+- [F257](bugs/F257-replay-says-something-else-over-tls.md): a replay that says something else over TLS raises.
 - [F258](bugs/F258-fixes-that-slow-programs.md): some fixes make programs many times slower, with no failure. **Still open, in whole or in part.**
 - [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened.
 - [F330](bugs/F330-streamed-command.md): an async actor that had streamed a command's output died in its replay.
@@ -190,7 +190,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G333](bugs/G333-pool-looks-at-every-row.md): a pool with an initialiser was slow to map a closure over a table.
 - [G450](bugs/G450-edit-reaches-a-running-job.md): an edit to a module reached a running job.
 - [G451](bugs/G451-submit-sends-the-nodes-folder.md): a submitted script's `working_dir="."` was the node's folder.
-- [G452](bugs/G452-kept-source-hides-a-generated-module.md): a kept source hid a module that the program had generated. **Still open, in whole or in part.**
+- [G452](bugs/G452-kept-source-hides-a-generated-module.md): a kept source hid a module that the program had generated.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**
@@ -235,7 +235,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K370](bugs/K370-restore-overwrote-anothers-segment.md): a restore overwrote somebody else's segment of shared memory.
 - [K371](bugs/K371-segment-outlives-its-actor.md): a segment of shared memory outlives the actor that made it.
 - [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor.
-- [K400](bugs/K400-gaps-in-the-first-upgrade.md): two gaps in the upgrade from the first release. **Still open, in whole or in part.**
+- [K400](bugs/K400-gaps-in-the-first-upgrade.md): two gaps in the upgrade from the first release.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
@@ -330,9 +330,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R111](bugs/R111-method-that-locks-ran-without-turns.md): a threaded actor died in its replay because its method took a lock.
 - [R112](bugs/R112-moved-caller-waits-for-its-open-call.md): a caller that had moved could not call an actor at which its last call was still open.
 - [R113](bugs/R113-thread-given-another-error.md): an actor's thread was given another ref's error in its replay.
-- [R114](bugs/R114-overlapping-call-uses-up-its-retries.md): an actor died for good when an overlapping call used up its retries. **Still open, in whole or in part.**
+- [R114](bugs/R114-overlapping-call-uses-up-its-retries.md): an actor died for good when an overlapping call used up its retries.
 - [R115](bugs/R115-cancelled-call-that-a-thread-acted-on.md): a plain actor's replay left out a cancelled call on which its thread had acted.
-- [R116](bugs/R116-finalizer-calls-in-another-method.md): an actor died in its replay because a finalizer's call fell in another method. **Still open, in whole or in part.**
+- [R116](bugs/R116-finalizer-calls-in-another-method.md): an actor died in its replay because a finalizer's call fell in another method.
 - [R130](bugs/R130-alarm-was-not-replayed.md): an actor whose time limit had been reached died in its replay.
 - [R131](bugs/R131-joblibs-processes.md): an actor that had used joblib's own processes died in its replay.
 - [R151](bugs/R151-cancelled-call-is-retried.md): a cancelled call was not retried, but its replay was.
@@ -344,8 +344,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R259](bugs/R259-joblibs-old-files.md): a replay was given the names of joblib's first files, which had gone.
 - [R260](bugs/R260-joblib-outside-site-packages.md): a replay of joblib hung, or had too few results, if that was not in `site-packages`.
 - [R271](bugs/R271-childs-working-dir-is-gone.md): an actor died in its replay if its child's `working_dir` was gone.
-- [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work. **Still open, in whole or in part.**
-- [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`. **Still open, in whole or in part.**
+- [R272](bugs/R272-cancelled-call-was-rolled-back.md): a cancelled call was rolled back after others had seen it at work.
+- [R273](bugs/R273-cancelled-task-skipped-its-finally.md): a task that was cancelled as its node died never ran its `finally`.
 - [R277](bugs/R277-replay-waits-for-a-callback.md): a replay waited 30 s for a thread's callback, in each run of a loop.
 - [R278](bugs/R278-finalizer-slowed-every-call.md): one finalizer's call made every later call of its actor wait for a checkpoint. **Still open, in whole or in part.**
 - [R281](bugs/R281-repr-and-id-disagree.md): a default `repr` and `id` disagree in a replay.

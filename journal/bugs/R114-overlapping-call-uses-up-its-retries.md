@@ -13,7 +13,7 @@ Its error said that the actor went on as if it had not been called. The replay l
 
 **Cost.** None for a call. Until its next checkpoint such an actor also goes on if it differs for another reason. The formats changed.
 
-**Still open.** Its state then disagrees with the replies that had shown that call: `tests/bugs/retries/replies_have_shown_a_call_that_is_left_out.py` for threads, and `killed_call_is_replayed_as_far_as_it_was_seen.py` for coroutines.
+**What stayed open.** Its state then disagrees with the replies that had shown that call: `tests/bugs/retries/replies_have_shown_a_call_that_is_left_out.py` for threads, and `killed_call_is_replayed_as_far_as_it_was_seen.py` for coroutines.
 
 **Tried.** If an async actor's worker was killed and a later call had been answered, the call was replayed as far as its turns went, and cancelled there. Twenty kills amid calls that slept, held a lock, awaited a ref or yielded then gave no number twice.
 But it caused [R284](R284-killed-call-was-cancelled-in-its-replay.md), and was undone. The call would have to end without cancelling what it awaits, and before its last turn. Nothing was tried for threads, which cannot be cancelled.
@@ -22,3 +22,9 @@ To bring the failed call back with its actor's [cut](../state-with-outputs.md), 
 
 `test_a_call_that_was_doomed_before_a_cut_fails_alone` meets this now and then: a finished call that had seen the doomed one's event waits for it in the replay, and a new call overtakes it.
 It counted 1 for 2 in one run, and that symptom alone is now expected. In 36 runs of the same program the replay's warning came once, and so it did on `889bb94`.
+
+**Last fix.** The call is left out on trial, and [unwound](../unwinding.md) if that replay differs. Both programs are right, and the test of the doomed call forgives nothing any more. `tests/recovery/test_unwinding.py` has threads that
+sleep, wait, read, compute or are stuck in native code, and coroutines, each with and without images and through a second death.
+
+**What no system can fix.** Take a call that sets a flag, which a reply shows, and an actor whose own thread ends the process a second after that flag is set. Every state that agrees with the reply dies. So the actor can live or agree, but not both.
+After three workers it lives, and its program is warned. With `on_divergence="fail"` it dies.

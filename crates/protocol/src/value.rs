@@ -60,7 +60,9 @@ pub enum Failure {
     NameUnknown(String),
     #[error("every copy of the data that this depends on is gone for good")]
     Lost,
-    #[error("the actor's worker died {crashes} time(s) in {function}; the actor goes on as if it had not been called")]
+    #[error(
+        "the actor's worker died {crashes} time(s) in {function}; the actor goes on as if it had not been called, or keeps what others have seen of it"
+    )]
     CallCrashed { function: String, crashes: u32 },
     #[error("{function} was cancelled")]
     Cancelled { function: String },
