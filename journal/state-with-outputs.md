@@ -11,7 +11,7 @@ and nothing that was shown is run again.
 - A chain gets a new base once it is larger than the old one and 16 MB, or has 4,000 links.
 - The chain lies *over* the history, which is logged as ever. It is used if every output since its base has had a cut. Otherwise the job is replayed.
 - A call may have been doomed before the cut. So a second crash by its own doing, with no progress between, drops the chain, and the replay leaves that call out.
-  So does a call that is in the cut and has no retries left, which leaves [R114](bugs/R114-overlapping-call-uses-up-its-retries.md) open.
+  A call that is in the cut and has no retries left puts the chain in reserve, and may be [unwound](unwinding.md).
 
 Actors that take turns have cuts. So do plain actors that reply while callbacks of futures are pending, and any job whose noise comes from another thread or whose image was
 declined. Other plain actors and tasks, which are all that the main job has, take none, and a test asserts that.
