@@ -61,6 +61,7 @@ def _measure(
         rig.target("worst_wait_s", took(np.concatenate([near, far]), 0, DURING_S).max(), at_most=WORST_WAIT_S)
     for name, group in ("neighbours", near), ("rest", far):
         rig.figures[f"{name}_ms"] = [milliseconds(took(group, *span)) for span in ((-BEFORE_S, 0), (0, DURING_S))]
+    rig.figures["called_slow"] = {node["machine"]: node["slow"] for node in status["nodes"] if node["slow"]}
     rig.figures["copies_on_it"] = [len(neighbours), len(_neighbours(status, sick))]
 
 

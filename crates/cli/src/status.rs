@@ -90,6 +90,8 @@ struct Row {
     disk_is_full: bool,
     /// Why its workers' system calls cannot be caught.
     no_net: Option<String>,
+    /// How it has held up other nodes, if it counts as slow.
+    slow: Option<String>,
     counts: Option<Counts>,
 }
 
@@ -136,6 +138,14 @@ impl Overview {
             let cure = "Unless other machines have taken their place, new values that would be copied there raise \
                         OutOfDiskError, until refs are dropped or room is made.";
             say(format_args!("\nThese nodes' disks are full: {}. {cure}", full.join(", ")));
+        }
+        for (Row { id, machine, .. }, how) in self.nodes.iter().filter_map(|node| Some((node, node.slow.as_ref()?))) {
+            let cure = if self.shards.iter().any(|shard| shard.backups.contains(id)) {
+                "It holds up the nodes that still have a copy there, until another machine can take its place"
+            } else {
+                "It keeps no other node's copies until it is well again, but still runs its own work"
+            };
+            say(format_args!("\nNode {id}, on {machine}, is slow: {how}. {cure}."));
         }
         let (unwatched, reasons): (Vec<_>, Vec<_>) =
             self.nodes.iter().filter_map(|node| Some((&node.id[..], node.no_net.as_ref()?))).unzip();
@@ -203,6 +213,7 @@ impl<'a> Account<'a> {
             disk_free_bytes: self.disk(node.id).map(|disk| disk.free_bytes),
             disk_is_full: self.disk(node.id).is_some_and(|disk| disk.is_full()),
             no_net: self.no_net(node.id),
+            slow: self.slow(node.id),
             counts: answer.map(|status| status.counts),
         }
     }
@@ -229,6 +240,7 @@ impl<'a> Account<'a> {
             disk_free_bytes: self.disk(id).map(|disk| disk.free_bytes),
             disk_is_full: self.disk(id).is_some_and(|disk| disk.is_full()),
             no_net: self.no_net(id),
+            slow: self.slow(id),
             counts: self.answers.get(&id).map(|status| status.counts),
         });
         rows.collect()
@@ -247,6 +259,10 @@ impl<'a> Account<'a> {
 
     fn no_net(&self, node: NodeId) -> Option<String> {
         self.view?.members.get(&node)?.info.labels.get(NO_NET_LABEL).cloned()
+    }
+
+    fn slow(&self, node: NodeId) -> Option<String> {
+        Some(self.view?.slowness(node)?.to_string())
     }
 
     fn shard_rows(&self) -> Vec<ShardRow> {

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 use upwell_protocol::coordination::{Ancestry, Body, ClusterId, Message, Position, Request, Rival};
 use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
-    Awaited, Charter, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, Time, Timeouts,
-    View, earliest,
+    Awaited, Charter, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, Slowness, Time,
+    Timeouts, Vacancy, View, earliest,
 };
 
 use crate::ancestry::{self, Kinship};
@@ -20,6 +20,7 @@ use crate::ledger::Ledger;
 use crate::office::Office;
 use crate::outbox::{Event, Outbox};
 use crate::petitions::Petitions;
+use crate::probation::Probation;
 use crate::random::Random;
 use crate::recovery::Recovery;
 use crate::relay::Relay;
@@ -53,6 +54,7 @@ pub struct Coordinator {
     courier: Courier,
     relay: Relay,
     petitions: Petitions,
+    probation: Probation,
     /// When `poll` next has work to do, on the coordinator's own clock.
     due: Option<Time>,
 }
@@ -101,6 +103,7 @@ impl Coordinator {
             courier: Courier::default(),
             relay: Relay::default(),
             petitions: Petitions::default(),
+            probation: Probation::default(),
             due: Some(now),
         };
         coordinator.work(now);
@@ -164,9 +167,27 @@ impl Coordinator {
     /// Best effort: repeat it until the view shows its outcome.
     pub fn propose(&mut self, now: Time, change: ShardChange) {
         let now = self.stir(now);
+        if let (ShardChange::Demote { copy, .. }, Some(view)) = (&change, &self.view)
+            && !self.office.demotions.allow(now, view, *copy)
+        {
+            return;
+        }
         if self.petitions.admit(now, &change, self.leader_peer(), self.members()) {
             self.request(now, Request::Change(change));
         }
+    }
+
+    /// Says that a backup keeps holding up this node's saves, unless nothing could come of that. It must be repeated.
+    pub fn report_lag(&mut self, now: Time, copy: Peer, how: Slowness) {
+        let now = self.stir(now);
+        if self.view.as_ref().is_some_and(|view| !matches!(view.vacancy_for(copy.node, how), Vacancy::None)) {
+            self.request(now, Request::Lags { copy, witness: self.info.peer.node, how });
+        }
+    }
+
+    /// A node that counts as slow goes by its own saves to tell when it is well again.
+    pub fn note_save(&mut self, took: Duration) {
+        self.probation.note_save(took);
     }
 
     /// Asks that this node's duty advance. Like a proposal, it must be repeated.
@@ -509,11 +530,20 @@ impl Coordinator {
     }
 
     fn handle_request(&mut self, now: Time, from: Peer, request: Request, forwarded: bool) {
-        if let (Some(leader), Some(state)) = (&mut self.office.leader, self.ledger.state()) {
+        let Some(state) = self.ledger.state() else { return };
+        if self.office.leader.is_some() && !self.office.upholds(now, &state.view, &request) {
+            return;
+        }
+        if let Some(leader) = &mut self.office.leader {
             let source = Suspicion::Reported { by: from.node, forwarded };
             return leader.handle_request(now, &state.view, request, source, &self.office.delays);
         }
         match (self.leader_peer(), request) {
+            (leader, request @ (Request::Lags { copy, .. } | Request::Change(ShardChange::Demote { copy, .. })))
+                if leader.is_none_or(|leader| leader == copy) =>
+            {
+                self.office.handle_appeal(now, &state.view, request, &mut self.outbox)
+            }
             // If the leader is dead, this is refused, and the election need not wait for a timeout.
             (Some(leader), Request::Suspect(peer)) if peer == leader => self.outbox.show_position(leader.address),
             (Some(leader), request) if !forwarded => {
@@ -562,7 +592,7 @@ impl Coordinator {
                 break;
             }
         }
-        self.publish_view();
+        self.publish_view(now);
         self.log_leader();
     }
 
@@ -575,6 +605,9 @@ impl Coordinator {
                 let (suspects, slow) = (watch.poll(now, &mut self.outbox), watch.poll_slow());
                 slow.into_iter().for_each(|(neighbour, round_trip)| self.report_slow(now, neighbour, round_trip));
                 suspects.into_iter().for_each(|suspect| self.request(now, Request::Suspect(suspect)));
+                if self.probation.poll(now) {
+                    self.request(now, Request::Recovered(self.info.peer));
+                }
             }
             _ => {}
         }
@@ -633,11 +666,14 @@ impl Coordinator {
         (self.life, self.office) = (Life::Expelled, Office::new(self.timeouts));
     }
 
-    fn publish_view(&mut self) {
+    fn publish_view(&mut self, now: Time) {
         if let (Life::Member(_), Some(state)) = (&self.life, self.ledger.state())
             && self.view.as_ref().is_none_or(|view| view.version < state.view.version)
         {
-            self.view = Some(state.view.clone());
+            if let Some(before) = self.view.replace(state.view.clone()) {
+                self.office.demotions.note_view(now, &before, &state.view);
+            }
+            self.probation.set(now, state.view.slowness(self.info.peer.node));
             self.outbox.announce(Event::ViewChanged);
         }
     }

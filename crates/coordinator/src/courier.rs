@@ -31,7 +31,13 @@ impl Courier {
         random: &mut Random,
     ) -> Vec<Peer> {
         let mut route: Vec<Peer> = match *request {
-            Request::Suspect(peer) if leader.is_none_or(|leader| leader == peer) => state.council.seats.clone(),
+            Request::Suspect(peer)
+            | Request::Lags { copy: peer, .. }
+            | Request::Change(ShardChange::Demote { copy: peer, .. })
+                if leader.is_none_or(|leader| leader == peer) =>
+            {
+                state.council.seats.clone()
+            }
             _ => leader.into_iter().collect(),
         };
         if !is_leading && self.takes_detour(now, request) {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Duration, NodeId, Time};
+use upwell_protocol::{Duration, NodeId, Peak, Time};
 
 /// A quicker round trip is no sign of congestion.
 pub(crate) const NOTABLE: Duration = Duration::from_millis(100);
@@ -13,34 +13,12 @@ pub(crate) const NOTABLE: Duration = Duration::from_millis(100);
 const MARGIN: u32 = 6;
 /// Once so many nodes are slow, any other may be next. Fewer may have been slow by their own fault.
 const WITNESSES: usize = 8;
-const MEMORY: Duration = Duration::from_secs(30);
 /// Thousands of nodes may be slow, which is too many to rank for each message.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How much longer to wait for something that has had a round trip like this.
 pub(crate) fn grace(round_trip: Duration) -> Duration {
     round_trip.saturating_sub(NOTABLE) * MARGIN
-}
-
-/// The longest of some recent round trips.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Peak {
-    round_trip: Duration,
-    at: Time,
-}
-
-impl Peak {
-    pub fn note(&mut self, now: Time, round_trip: Duration) {
-        if round_trip >= self.get(now) {
-            *self = Peak { round_trip, at: now };
-        }
-    }
-
-    /// It fades over the second half of its life, so that a lesser one can take its place without a gap.
-    pub fn get(&self, now: Time) -> Duration {
-        let left = MEMORY.saturating_sub(now - self.at).div_duration_f32(MEMORY / 2);
-        if left >= 1.0 { self.round_trip } else { self.round_trip.mul_f32(left) }
-    }
 }
 
 #[derive(Default)]
@@ -102,7 +80,7 @@ mod tests {
             assert_eq!(delays.grace(now, [node]), grace(took));
         }
         assert_eq!(delays.grace(now, stranger), grace(took));
-        delays.poll(now + MEMORY);
-        assert_eq!(delays.grace(now + MEMORY, [NodeId(0)]), Duration::ZERO);
+        delays.poll(now + Peak::MEMORY);
+        assert_eq!(delays.grace(now + Peak::MEMORY, [NodeId(0)]), Duration::ZERO);
     }
 }

@@ -80,7 +80,13 @@ impl Inquest {
 
     /// For a node that has been silent for a while already.
     pub fn open(&mut self, now: Time, peer: Peer, why: Suspicion) {
-        self.case(now, peer, why).accused.get_or_insert(now);
+        self.open_from(now, now, peer, why);
+    }
+
+    /// For one that will have been by `then`.
+    pub fn open_from(&mut self, now: Time, then: Time, peer: Peer, why: Suspicion) {
+        let accused = self.case(now, peer, why).accused.get_or_insert(then);
+        *accused = then.min(*accused);
     }
 
     /// For one of which nothing is known. Its silence says little, since the leader has yet to connect to it.

@@ -7,7 +7,8 @@ use std::{mem, net::SocketAddr};
 use upwell_protocol::coordination::{Council, CouncilId, Delta, Request, State};
 use upwell_protocol::events::Suspicion;
 use upwell_protocol::{
-    Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, ShardId, Time, Timeouts, View, earliest,
+    Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, ShardId, Slowness, Time, Timeouts, View,
+    earliest,
 };
 
 use crate::go_betweens::GoBetweens;
@@ -28,6 +29,7 @@ pub(crate) struct Leader {
     joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
     withdrawals: Vec<(Peer, Duty)>,
     rooms: BTreeMap<Peer, Room>,
+    slownesses: BTreeMap<Peer, Option<Slowness>>,
     drains: BTreeSet<Peer>,
     changes: BTreeSet<ShardChange>,
     offers: Offers,
@@ -40,9 +42,10 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(now: Time, me: Peer, state: &State, timeouts: Timeouts) -> Self {
+    /// The former leader has as long from when it was `last_heard` as any node has, however soon it was deposed.
+    pub fn new(now: Time, me: Peer, state: &State, last_heard: Time, timeouts: Timeouts) -> Self {
         let mut inquest = Inquest::new(timeouts);
-        inquest.open(now, state.leader, Suspicion::FormerLeader);
+        inquest.open_from(now, now.max(last_heard + timeouts.suspicion()), state.leader, Suspicion::FormerLeader);
         Leader {
             me,
             timeouts,
@@ -54,6 +57,7 @@ impl Leader {
             drains: BTreeSet::new(),
             changes: BTreeSet::new(),
             rooms: BTreeMap::new(),
+            slownesses: BTreeMap::new(),
             offers: Offers::default(),
             evictions: Evictions::default(),
             candidates: Vec::new(),
@@ -98,6 +102,8 @@ impl Leader {
                 }
             }
             Request::Room(peer, room) => self.has_news |= self.rooms.insert(peer, room) != Some(room),
+            Request::Lags { copy, how, .. } => self.has_news |= self.slownesses.insert(copy, Some(how)).is_none(),
+            Request::Recovered(peer) => self.has_news |= self.slownesses.insert(peer, None).is_none(),
             Request::Drain(peer) => self.has_news |= view.duty(peer.node) == Duty::Working && self.drains.insert(peer),
             Request::Change(ShardChange::Offer { shard, version, from, reach, damaged, is_sure }) => {
                 self.has_news |= self.offers.record(view, shard, Offer { from, reach, damaged, is_sure, version });
@@ -111,7 +117,9 @@ impl Leader {
     fn may_evict(&mut self, now: Time, view: &View, shard: ShardId, copy: Peer, delays: &Delays) -> bool {
         let ends = view.primary(shard).into_iter().chain([copy]).map(|peer| peer.node);
         let grace = self.timeouts.with_grace(Duration::ZERO, delays.grace(now, ends));
-        grace.is_zero() || self.slow_copies.is_overdue(now, shard, copy, grace, petitions::pause(view.members.len()))
+        grace.is_zero()
+            || view.slowness(copy.node).is_some()
+            || self.slow_copies.is_overdue(now, shard, copy, grace, petitions::pause(view.members.len()))
     }
 
     pub fn handle_pong(&mut self, now: Time, from: Peer, delays: &mut Delays) {
@@ -158,6 +166,7 @@ impl Leader {
         }
         self.withdrawals.drain(..).for_each(|(peer, duty)| draft.withdraw(peer, duty));
         mem::take(&mut self.rooms).into_iter().for_each(|(peer, room)| draft.set_room(peer, room));
+        mem::take(&mut self.slownesses).into_iter().for_each(|(peer, how)| draft.set_slowness(peer, how));
         for peer in mem::take(&mut self.drains) {
             if draft.view().can_spare(peer.node) {
                 draft.withdraw(peer, Duty::Draining);

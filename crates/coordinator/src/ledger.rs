@@ -14,6 +14,8 @@ const RECENT_DELTAS: usize = 64;
 const PULL_INTERVAL: Duration = Duration::from_millis(200);
 /// How many members besides the voters a node remembers, in case all the voters change while it is down.
 const SPARE_CONTACTS: usize = 8;
+/// The most that the leader tells of a change directly.
+const PRIMARIES_TOLD: usize = 8;
 
 pub(crate) struct Ledger {
     me: Peer,
@@ -217,6 +219,10 @@ impl Ledger {
             if state.council.id != self.spread.council {
                 audience.extend(&state.council.seats);
             }
+            // A shard that has lost a copy saves nothing until its primary knows, and that copy may be in the tree.
+            let changed = self.recent.back().into_iter().flat_map(|delta| &delta.shards);
+            let short = changed.filter(|(_, config)| !config.learners.is_empty());
+            audience.extend(short.filter_map(|(_, config)| config.primary).take(PRIMARIES_TOLD));
         }
         audience.sort();
         audience.dedup();

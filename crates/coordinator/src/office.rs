@@ -2,11 +2,14 @@
 
 use std::net::SocketAddr;
 
-use upwell_protocol::coordination::{CouncilId, Position, RaftMessage, RecoveryMessage, State};
-use upwell_protocol::{Incarnation, NodeInfo, Peer, Time, Timeouts, earliest};
+use upwell_protocol::coordination::{Body, CouncilId, Position, RaftMessage, RecoveryMessage, Request, State};
+use upwell_protocol::events::Suspicion;
+use upwell_protocol::{Duration, Incarnation, NodeInfo, Peer, ShardChange, Time, Timeouts, View, earliest};
 
+use crate::complaints::Complaints;
 use crate::council::Seat;
 use crate::delays::Delays;
+use crate::demotions::Demotions;
 use crate::genesis::GENESIS;
 use crate::leader::Leader;
 use crate::ledger::Ledger;
@@ -14,10 +17,16 @@ use crate::outbox::Outbox;
 use crate::random::Random;
 use crate::recovery::{Recovery, Standing};
 
+const APPEALS_KEPT_FOR: Duration = Duration::from_secs(1);
+
 pub(crate) struct Office {
     timeouts: Timeouts,
-    /// It outlasts councils and leaders.
+    /// These three outlast councils and leaders.
     pub delays: Delays,
+    pub demotions: Demotions,
+    complaints: Complaints,
+    /// Requests that the leader itself is the subject of, with their times. This seat sees to them if it takes over.
+    appeals: Vec<(Time, Request)>,
     /// The earlier lives that had nothing which this one lacks.
     pub lives: Vec<Incarnation>,
     seat: Option<Seat>,
@@ -27,7 +36,8 @@ pub(crate) struct Office {
 
 impl Office {
     pub fn new(timeouts: Timeouts) -> Self {
-        Office { timeouts, delays: Delays::default(), lives: Vec::new(), seat: None, leader: None, recovery: None }
+        let (delays, demotions, complaints, appeals, lives) = Default::default();
+        Office { timeouts, delays, demotions, complaints, appeals, lives, seat: None, leader: None, recovery: None }
     }
 
     pub fn is_seated(&self) -> bool {
@@ -63,11 +73,39 @@ impl Office {
     /// For a sender that knows of this council. If it has the leader's address and is not the leader, it came later.
     /// A node that starts again at once refuses no connection, so this may be the only sign that the leader is gone.
     pub fn note_sender(&mut self, now: Time, from: Peer) {
+        self.seat.iter_mut().for_each(|seat| seat.note_sender(from));
         if let Some(seat) = &mut self.seat
             && let Some(leader) = seat.leader().filter(|leader| leader.address == from.address && *leader != from)
         {
             seat.handle_gone(now, leader);
         }
+    }
+
+    /// Whether a request is to be acted on. Those about slow or silent backups are often false alarms.
+    pub fn upholds(&mut self, now: Time, view: &View, request: &Request) -> bool {
+        match *request {
+            Request::Lags { copy, witness, .. } => self.complaints.note(now, copy, witness),
+            Request::Change(ShardChange::Demote { copy, .. }) => {
+                self.demotions.allow(now, view, copy).then(|| self.demotions.note(now, view, copy)).is_some()
+            }
+            _ => true,
+        }
+    }
+
+    /// The leader is said to be slow or silent, so it may take another to do anything about that.
+    pub fn handle_appeal(&mut self, now: Time, view: &View, request: Request, outbox: &mut Outbox) {
+        let is_upheld = self.upholds(now, view, &request);
+        let Some(seat) = self.seat.as_mut().filter(|_| is_upheld) else { return };
+        match (seat.leader(), &request) {
+            (Some(leader), Request::Lags { .. }) => seat.depose(now, leader),
+            (Some(leader), _) => {
+                outbox.send(leader.address, Body::Ping);
+                seat.doubt_leader(now);
+            }
+            (None, _) => {}
+        }
+        self.appeals.retain(|(at, _)| now - *at < APPEALS_KEPT_FOR);
+        self.appeals.push((now, request));
     }
 
     pub fn handle_raft(&mut self, now: Time, from: Peer, message: RaftMessage) {
@@ -119,7 +157,11 @@ impl Office {
             return false;
         }
 
-        let leader = self.leader.get_or_insert_with(|| Leader::new(now, info.peer, state, self.timeouts));
+        let take_office = || Leader::new(now, info.peer, state, seat.last_heard(state.leader), self.timeouts);
+        let leader = self.leader.get_or_insert_with(take_office);
+        for (_, request) in self.appeals.drain(..).filter(|(at, _)| now - *at < APPEALS_KEPT_FOR) {
+            leader.handle_request(now, &state.view, request, Suspicion::FormerLeader, &self.delays);
+        }
         if state.view.version == GENESIS && seat.can_propose() {
             leader.handle_join(now, &state.view, info.clone(), None);
         }

@@ -2,9 +2,9 @@
 
 use upwell_protocol::coordination::{Beat, Body};
 use upwell_protocol::events::LogEvent;
-use upwell_protocol::{Duration, NodeId, Peer, Time, Timeouts, earliest};
+use upwell_protocol::{Duration, NodeId, Peak, Peer, Time, Timeouts, earliest};
 
-use crate::delays::{self, NOTABLE, Peak};
+use crate::delays::{self, NOTABLE};
 use crate::outbox::Outbox;
 
 const BEAT_INTERVAL: Duration = Duration::from_millis(250);

@@ -3,7 +3,7 @@
 use upwell_model::replication::*;
 use upwell_model::{assert_broken, assert_sound};
 
-const ONE_WRITE: Budget = Budget { writes: 1, deaths: 0, power_cuts: 0, evictions: 0, bad_disks: 0 };
+const ONE_WRITE: Budget = Budget { writes: 1, deaths: 0, power_cuts: 0, evictions: 0, slowdowns: 0, bad_disks: 0 };
 
 fn shard(copies: usize, budget: Budget) -> Replication {
     Replication {
@@ -53,6 +53,24 @@ fn saved_records_survive_an_eviction_and_a_death() {
 #[test]
 fn saved_records_survive_copies_being_dropped_and_taken_on_again() {
     assert_sound(shard(2, Budget { evictions: 2, ..ONE_WRITE }), &[EVICTED]);
+}
+
+#[test]
+fn saved_records_survive_a_slow_or_silent_backup_and_a_death() {
+    for copies in [2, 3] {
+        assert_sound(shard(copies, Budget { deaths: 1, slowdowns: 1, ..ONE_WRITE }), &[LEFT_BEHIND, HANDED_BACK]);
+    }
+}
+
+#[test]
+fn saved_records_survive_a_demotion_a_power_cut_and_a_bad_disk() {
+    assert_sound(shard(3, Budget { power_cuts: 1, slowdowns: 1, bad_disks: 1, ..ONE_WRITE }), &[LEFT_BEHIND]);
+}
+
+#[test]
+fn saving_without_a_silent_backup_before_that_is_committed_loses_a_record() {
+    let budget = Budget { deaths: 1, slowdowns: 1, ..ONE_WRITE };
+    assert_broken(with(Defect::DemotesBeforeTheCommit, 3, budget), NEVER_LOST);
 }
 
 #[test]

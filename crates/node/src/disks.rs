@@ -75,7 +75,7 @@ impl Disks {
     pub fn poll(&mut self, now: Time, view: &View, copies: &Copies, out: &mut Outbox) -> Option<Room> {
         let space = self.report_at.filter(|at| *at <= now).and_then(|_| self.of(out.me.node))?;
         let space = DiskSpace { rewrite_bytes: copies.rewrite_bytes(), ..space };
-        let said = view.members.get(&out.me.node).map(|member| member.room).unwrap_or_default();
+        let said = view.members.get(&out.me.node).map(|member| member.health.room).unwrap_or_default();
         let matters = space.room_bytes(Need::Log) <= 0 || said != Room::Enough;
         self.report_at = Some(now + if matters { FULL_REPORT_REFRESH } else { REPORT_REFRESH });
         self.known.retain(|node, (peer, _)| *peer == out.me || view.living(*node).is_some_and(|it| it.peer == *peer));
@@ -93,7 +93,7 @@ impl Disks {
         self.full_since = self.full_since.or(Some(now)).filter(|_| said == Room::Full);
         let mut sharers = self.known.iter().filter(|(_, (_, other))| other.disk == space.disk);
         let has_waited = self.full_since.is_some_and(|since| now >= since + RELIEF_DELAY)
-            && sharers.all(|(node, _)| view.members.get(node).is_some_and(|it| it.room != Room::Enough));
+            && sharers.all(|(node, _)| view.members.get(node).is_some_and(|it| it.health.room != Room::Enough));
         let margin_bytes = space.reserve_bytes / 2;
         match said {
             // Unless it has been given a disk that could never have so much.

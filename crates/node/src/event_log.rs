@@ -16,6 +16,13 @@ pub(crate) fn describe_view(me: Peer, before: Option<&View>, view: &View, events
     if before.is_none_or(|before| before.voters != view.voters) {
         events.push(LogEvent::Voters { voters: view.voters.clone(), view: version });
     }
+    // Every node sees every change, so only the voters speak of other nodes.
+    if let Some(before) = before {
+        let nodes = if view.voters.contains(&me.node) { view.members.keys().copied().collect() } else { vec![me.node] };
+        let changed =
+            nodes.into_iter().filter(|it| before.slowness(*it) != view.slowness(*it) && view.living(*it).is_some());
+        events.extend(changed.map(|node| LogEvent::SlowNode { node, how: view.slowness(node) }));
+    }
     let unknown = ShardConfig::default();
     for shard in view.shards_changed_since(before) {
         let Some(new) = view.shards.get(&shard) else { continue };

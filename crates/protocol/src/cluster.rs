@@ -6,7 +6,7 @@ use std::{net::SocketAddr, sync::Arc};
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{DiskSpace, Epoch, Incarnation, Lsn, NodeId, Resources, Set, ShardId};
+use crate::{DiskSpace, Epoch, Health, Incarnation, Lsn, NodeId, Resources, Room, Set, ShardId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Durability {
@@ -87,19 +87,8 @@ pub struct Member {
     pub seniority: usize,
     pub alive: bool,
     pub duty: Duty,
-    pub room: Room,
-}
-
-/// What a node last said of its disk, in any life.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Room {
-    #[default]
-    Enough,
-    Full,
-    /// Something else has filled it. It would have others take its copies and its shard, until it has this much free.
-    CrowdedOut {
-        wanted_bytes: u64,
-    },
+    #[serde(rename = "room")]
+    pub health: Health,
 }
 
 /// How far one life of a node has got with leaving. It only ever advances.
@@ -186,6 +175,8 @@ pub enum ShardChange {
     Abandon { shard: ShardId, version: u64 },
     /// From a primary that has panicked, or from an operator: begin a new epoch, in quarantine or out of it.
     Restart { shard: ShardId, version: u64, quarantine: Option<String> },
+    /// From the primary: this backup has fallen silent. It is to be a learner, which keeps its copy but holds up no save.
+    Demote { shard: ShardId, version: u64, copy: Peer },
 }
 
 impl ShardChange {
@@ -193,6 +184,7 @@ impl ShardChange {
     pub fn subject(&self) -> (ShardId, u64) {
         let (ShardChange::Prove { shard, version, .. }
         | ShardChange::Evict { shard, version, .. }
+        | ShardChange::Demote { shard, version, .. }
         | ShardChange::Offer { shard, version, .. }
         | ShardChange::Restart { shard, version, .. }
         | ShardChange::Abandon { shard, version }) = *self;
@@ -313,12 +305,13 @@ impl View {
 
     /// Whether the machines that have room are enough for a shard to save. If not for all its copies, it does with fewer.
     pub fn has_room_elsewhere(&self) -> bool {
-        let roomy = self.members.values().filter(|it| it.alive && it.duty == Duty::Working && it.room == Room::Enough);
+        let roomy =
+            self.members.values().filter(|it| it.alive && it.duty == Duty::Working && it.health.room == Room::Enough);
         roomy.map(|member| &member.info.machine).collect::<Set<_>>().len() >= self.copies_to_save()
     }
 
     pub fn is_crowded_out(&self, node: NodeId) -> bool {
-        self.members.get(&node).is_some_and(|member| matches!(member.room, Room::CrowdedOut { .. }))
+        self.members.get(&node).is_some_and(|member| matches!(member.health.room, Room::CrowdedOut { .. }))
     }
 
     /// The fewest proven copies with which a shard saves anything.

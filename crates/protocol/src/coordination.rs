@@ -222,6 +222,14 @@ pub enum Request {
     Room(Peer, crate::Room),
     /// As a withdrawal to [`Duty::Draining`], but only if the node can be spared.
     Drain(Peer),
+    /// From a primary, the `witness`: this backup keeps holding up its saves.
+    Lags {
+        copy: Peer,
+        witness: NodeId,
+        how: crate::Slowness,
+    },
+    /// From a node that counts as slow, and seems to be so no longer.
+    Recovered(Peer),
 }
 
 /// The fields of the Raft library's message that are in use, so that protobuf never parses bytes from the network.

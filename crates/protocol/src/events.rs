@@ -2,7 +2,7 @@
 //! of it, and none of it is sent or stored.
 
 use crate::watch::{Subject, What};
-use crate::{Duration, Epoch, NodeId, Peer, ShardId};
+use crate::{Duration, Epoch, NodeId, Peer, ShardId, Slowness};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogEvent {
@@ -67,6 +67,16 @@ pub enum LogEvent {
         copy: NodeId,
         owes: Owed,
         patience: Duration,
+    },
+    /// It has begun to ask that a backup be demoted.
+    CopySilent {
+        shard: ShardId,
+        copy: NodeId,
+    },
+    /// The view has begun to call the node slow, or has stopped.
+    SlowNode {
+        node: NodeId,
+        how: Option<Slowness>,
     },
     CopyDropped {
         shard: ShardId,

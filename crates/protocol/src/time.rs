@@ -28,3 +28,26 @@ impl Sub for Time {
 pub fn earliest(deadlines: impl IntoIterator<Item = Option<Time>>) -> Option<Time> {
     deadlines.into_iter().flatten().min()
 }
+
+/// The longest of some recent round trips.
+#[derive(Clone, Copy, Default)]
+pub struct Peak {
+    round_trip: Duration,
+    at: Time,
+}
+
+impl Peak {
+    pub const MEMORY: Duration = Duration::from_secs(30);
+
+    pub fn note(&mut self, now: Time, round_trip: Duration) {
+        if round_trip >= self.get(now) {
+            *self = Peak { round_trip, at: now };
+        }
+    }
+
+    /// It fades over the second half of its life, so that a lesser one can take its place without a gap.
+    pub fn get(&self, now: Time) -> Duration {
+        let left = Self::MEMORY.saturating_sub(now - self.at).div_duration_f32(Self::MEMORY / 2);
+        if left >= 1.0 { self.round_trip } else { self.round_trip.mul_f32(left) }
+    }
+}

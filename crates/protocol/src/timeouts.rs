@@ -29,6 +29,11 @@ impl Timeouts {
         self.failure - self.suspicion()
     }
 
+    /// Until a primary asks to do without a backup that does not answer. A false alarm costs little.
+    pub fn demotion(self) -> Duration {
+        self.failure / 20
+    }
+
     /// Until the voters elect another leader.
     pub fn leader_silence(self) -> Duration {
         self.failure * 3 / 4

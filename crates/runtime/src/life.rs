@@ -402,7 +402,7 @@ impl<C: Core> Life<C> {
                 let memory::Usage { used_bytes: memory_used_bytes, all_bytes: memory_bytes } =
                     memory::usage().unwrap_or_default();
                 let observation = Observation {
-                    status: Status { view: None, ..self.status() },
+                    status: Status { view: self.core.view().map(|view| view.of_slow_nodes()), ..self.status() },
                     incarnation: self.incarnation,
                     usage: Usage {
                         worker_cpu_us,

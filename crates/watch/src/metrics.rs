@@ -1,7 +1,7 @@
 //! One node's figures, in Prometheus's text format. No label ever comes from a user's program.
 
-use upwell_protocol::UNIT;
 use upwell_protocol::watch::{BOUNDS_US, Direction, Histogram, Observation, Transfers};
+use upwell_protocol::{SlowPart, UNIT, View};
 
 #[derive(Default)]
 struct Page(String);
@@ -47,6 +47,26 @@ impl Page {
         self.one("link_congested", "Whether the network is this node's limit.", u8::from(all.congestion.is_congested));
     }
 
+    fn slow_nodes(&mut self, view: Option<&View>) {
+        let slow = || view.into_iter().flat_map(View::slow_nodes);
+        self.one(
+            "slow_nodes",
+            "Nodes of the cluster that count as slow, having held up others' saves.",
+            slow().count(),
+        );
+        self.heading("slow_node_save_seconds", "gauge", "How long each of those took over such a save, and why.");
+        for (info, slowness) in slow() {
+            let cause = match slowness.cause {
+                SlowPart::Disk => "disk",
+                SlowPart::Link => "link",
+                SlowPart::LargeValues => "large_values",
+            };
+            let machine = info.machine.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+            let labels = format!(r#"node="{}",machine="{machine}",cause="{cause}""#, info.peer.node);
+            self.sample(&format!("slow_node_save_seconds{{{labels}}}"), slowness.took().as_secs_f64());
+        }
+    }
+
     fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
         self.heading(name, "histogram", help);
         let bounds = BOUNDS_US.iter().map(|us| (*us as f64 / 1e6).to_string()).chain(["+Inf".to_owned()]);
@@ -63,6 +83,7 @@ impl Page {
 pub(crate) fn render(Observation { status, usage, account, .. }: &Observation) -> String {
     let (mut page, totals, counts) = (Page::default(), &account.totals, &status.counts);
     page.one("ready", "Whether the node's shard is at home and saving.", u8::from(status.ready));
+    page.slow_nodes(status.view.as_ref());
     let finished = [("task", totals.tasks), ("call", totals.calls)];
     page.split("finished_total", "Tasks and calls that ended here, replays included.", "kind", &finished);
     let started = [("here", counts.tasks_started_where_made), ("elsewhere", counts.tasks_started_for_others)];

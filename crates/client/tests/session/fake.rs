@@ -213,7 +213,7 @@ pub fn view(version: u64, members: &[&Node], primary: &Node) -> View {
         };
         (
             peer.node,
-            Arc::new(Member { info, seniority: 0, alive: true, duty: Default::default(), room: Default::default() }),
+            Arc::new(Member { info, seniority: 0, alive: true, duty: Default::default(), health: Default::default() }),
         )
     };
     View {

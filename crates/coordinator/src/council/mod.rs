@@ -14,7 +14,7 @@ use std::sync::Arc;
 use raft::eraftpb::{Entry, Message};
 use raft::{Config, INVALID_ID, RawNode, StateRole, storage::MemStorage};
 use upwell_protocol::coordination::{Body, Council, CouncilId, Delta, Proposal, RaftKind, RaftMessage, Rank, State};
-use upwell_protocol::{Duration, Peer, Time, Timeouts, codec};
+use upwell_protocol::{Duration, Peer, Time, Timeouts, codec, earliest};
 
 use crate::{delays::Delays, ledger::Ledger, outbox::Outbox, random::Random};
 
@@ -43,6 +43,10 @@ pub(crate) struct Seat {
     staged: Option<(u64, Arc<Delta>)>,
     /// Until then, this seat is expected to lead although it has not been elected yet.
     heir_until: Option<Time>,
+    /// The leader is said to be silent, and is deposed unless it is heard by then.
+    leader_must_answer_by: Option<Time>,
+    /// The view calls this node slow, so it lets the others stand first.
+    is_slow: bool,
     last_heard: Vec<Time>,
     last_heartbeat: Time,
     next_campaign: Time,
@@ -71,6 +75,8 @@ impl Seat {
             grace: Duration::ZERO,
             staged: None,
             heir_until: (state.leader == me).then_some(now + HANDOVER),
+            leader_must_answer_by: None,
+            is_slow: false,
             last_heard: vec![now; council.seats.len()],
             last_heartbeat: now,
             next_campaign: now,
@@ -148,10 +154,38 @@ impl Seat {
         }
     }
 
+    /// Has this seat vote for another leader, if the others are enough to elect one. Most must do so for it to happen.
+    pub fn depose(&mut self, now: Time, leader: Peer) {
+        if self.council.seats.len() > self.council.majority() {
+            self.handle_gone(now, leader);
+        }
+    }
+
+    /// The leader has just been pinged.
+    pub fn doubt_leader(&mut self, now: Time) {
+        if self.grace.is_zero() {
+            self.leader_must_answer_by.get_or_insert(now + self.timeouts.demotion() / 2);
+        }
+    }
+
+    pub fn note_sender(&mut self, from: Peer) {
+        if self.leader() == Some(from) {
+            self.leader_must_answer_by = None;
+        }
+    }
+
+    pub fn last_heard(&self, peer: Peer) -> Time {
+        raft_id(&self.council, peer).map_or(Time::default(), |id| self.last_heard[id as usize - 1])
+    }
+
     /// Fires timers, sends what Raft has to say, and gives the ledger what has been accepted or committed.
     pub fn poll(&mut self, now: Time, delays: &Delays, ledger: &mut Ledger, outbox: &mut Outbox) {
         let concerned = [self.me].into_iter().chain(self.leader()).map(|peer| peer.node);
         self.grace = self.timeouts.with_grace(Duration::ZERO, delays.grace(now, concerned));
+        self.is_slow = ledger.state().is_some_and(|state| state.view.slowness(self.me.node).is_some());
+        if let Some(leader) = self.leader_must_answer_by.take_if(|by| now >= *by).and(self.leader()) {
+            self.depose(now, leader);
+        }
         if self.is_leader() {
             self.lead(now);
         } else if now >= self.campaign_at() {
@@ -188,7 +222,7 @@ impl Seat {
         if self.is_leader() {
             (self.council.seats.len() > 1).then(|| self.next_heartbeat())
         } else {
-            Some(self.campaign_at())
+            earliest([Some(self.campaign_at()), self.leader_must_answer_by])
         }
     }
 
@@ -197,7 +231,8 @@ impl Seat {
     fn campaign_at(&self) -> Time {
         let is_awaiting_answer = self.leader().is_some() || self.raft.raft.state != StateRole::Follower;
         let grace = self.grace * (self.raft.raft.id as u32 + 1) / 4;
-        self.next_campaign + if is_awaiting_answer { grace } else { Duration::ZERO }
+        let deference = if self.is_slow && self.heir_until.is_none() { SLOWEST_CAMPAIGN } else { Duration::ZERO };
+        self.next_campaign + deference + if is_awaiting_answer { grace } else { Duration::ZERO }
     }
 
     fn is_leader(&self) -> bool {
@@ -238,6 +273,7 @@ impl Seat {
     }
 
     fn forget_leader(&mut self) {
+        self.leader_must_answer_by = None;
         let term = self.raft.raft.term;
         self.raft.raft.become_follower(term, INVALID_ID);
     }

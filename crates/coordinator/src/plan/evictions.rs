@@ -14,6 +14,8 @@ const MOST_DOUBLINGS: u32 = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
     Good,
+    /// The view calls it slow. It is chosen only if no other would keep the shard as safe.
+    Slow,
     /// Chosen only if there is nobody else.
     Avoided,
     Barred,
@@ -28,7 +30,7 @@ struct Eviction {
 impl Eviction {
     fn improves_at(&self) -> Option<Time> {
         let period = match self.standing {
-            Standing::Good => return None,
+            Standing::Good | Standing::Slow => return None,
             Standing::Avoided => AVOIDED_FOR,
             Standing::Barred => BARRED_FOR,
         };

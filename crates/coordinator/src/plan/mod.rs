@@ -9,7 +9,7 @@ mod shards;
 use std::sync::Arc;
 
 use upwell_protocol::coordination::{Council, CouncilId, Delta, State};
-use upwell_protocol::{Duty, Member, NodeInfo, Peer, Room, ShardChange, Time, View};
+use upwell_protocol::{Duty, Health, Member, NodeId, NodeInfo, Peer, Room, ShardChange, Slowness, Time, Vacancy, View};
 
 pub(crate) use evictions::Evictions;
 pub(crate) use offers::{Offer, Offers};
@@ -63,7 +63,24 @@ impl<'a> Draft<'a> {
 
     pub fn set_room(&mut self, peer: Peer, room: Room) {
         if let Some(member) = self.view.members.get_mut(&peer.node).filter(|member| member.info.peer == peer) {
-            Arc::make_mut(member).room = room;
+            Arc::make_mut(member).health.room = room;
+        }
+    }
+
+    /// Nothing happens if too many machines count as slow already.
+    pub fn set_slowness(&mut self, peer: Peer, slowness: Option<Slowness>) {
+        match slowness.map(|slowness| self.view.vacancy_for(peer.node, slowness)) {
+            _ if !topology::is_living(&self.view, peer) => return,
+            Some(Vacancy::None) => return,
+            Some(Vacancy::InPlaceOf(nodes)) => nodes.into_iter().for_each(|node| self.put_slowness(node, None)),
+            Some(Vacancy::Open) | None => {}
+        }
+        self.put_slowness(peer.node, slowness);
+    }
+
+    fn put_slowness(&mut self, node: NodeId, slowness: Option<Slowness>) {
+        if let Some(member) = self.view.members.get_mut(&node) {
+            Arc::make_mut(member).health.slowness = slowness;
         }
     }
 
@@ -72,10 +89,11 @@ impl<'a> Draft<'a> {
         if !topology::is_living(&self.view, info.peer) {
             self.doubts.superseded.extend(self.view.living(info.peer.node).map(|earlier| earlier.peer));
             let seniority = self.view.members.get(&info.peer.node).map_or(self.view.members.len(), |it| it.seniority);
-            let room = self.view.members.get(&info.peer.node).map(|it| it.room).unwrap_or_default();
+            let room = self.view.members.get(&info.peer.node).map(|it| it.health.room).unwrap_or_default();
+            let health = Health { room, slowness: None };
             self.view
                 .members
-                .insert(info.peer.node, Arc::new(Member { info, seniority, alive: true, duty: Duty::Working, room }));
+                .insert(info.peer.node, Arc::new(Member { info, seniority, alive: true, duty: Duty::Working, health }));
         }
     }
 

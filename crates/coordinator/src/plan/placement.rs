@@ -77,6 +77,10 @@ impl<'a> Placement<'a> {
 
     /// The nodes that should hold the shard. The first should be its primary.
     pub fn wanted(&self, shard: ShardId, config: &ShardConfig, evictions: &Evictions) -> Vec<Peer> {
+        let standing = |info: &NodeInfo| {
+            let pace = if self.view.slowness(info.peer.node).is_some() { Standing::Slow } else { Standing::Good };
+            evictions.standing(shard, info.peer).max(pace)
+        };
         let home = find(&self.living, shard.home());
         let home = home.filter(|info| evictions.standing(shard, info.peer) != Standing::Barred);
         let mut chosen: Vec<_> = home.or_else(|| self.view.living(config.primary?.node)).into_iter().collect();
@@ -85,20 +89,21 @@ impl<'a> Placement<'a> {
         let count = self.copies.min(self.living_machines).max(fewest);
         if chosen.len() < count && !chosen.iter().any(|info| self.is_steady(info.peer.node)) {
             let first = |worst| {
-                let fits =
-                    |info: &&NodeInfo| is_new_machine(&chosen, info) && evictions.standing(shard, info.peer) <= worst;
+                let fits = |info: &&NodeInfo| is_new_machine(&chosen, info) && standing(info) <= worst;
                 self.steady_candidates(shard, config).find(fits)
             };
-            chosen.extend(first(Standing::Good).or_else(|| first(Standing::Avoided)));
+            chosen.extend([Standing::Good, Standing::Slow, Standing::Avoided].into_iter().find_map(first));
         }
         while chosen.len() < count {
             let first = |worst, mind_racks| {
                 self.candidates(shard, config).find(|info| {
                     let fits = if mind_racks { self.suits(&chosen, info) } else { is_new_machine(&chosen, info) };
-                    fits && evictions.standing(shard, info.peer) <= worst
+                    fits && standing(info) <= worst
                 })
             };
-            let next = first(Standing::Good, true).or_else(|| first(Standing::Good, false));
+            let unevicted =
+                |mind_racks| first(Standing::Good, mind_racks).or_else(|| first(Standing::Slow, mind_racks));
+            let next = unevicted(true).or_else(|| unevicted(false));
             let Some(next) = next.or_else(|| first(Standing::Avoided, false)) else { break };
             chosen.push(next);
         }

@@ -54,8 +54,8 @@ pub(crate) fn choose_voters(
     seats
 }
 
-/// Prefers nodes that do not vote. A node finds its schedulers by their places in the pool, so those who have the role
-/// keep their places, and the pool shrinks only once it is twice too large.
+/// Prefers nodes that are not slow, and do not vote. A node finds its schedulers by their places in the pool, so those
+/// who have the role keep their places, and the pool shrinks only once it is twice too large.
 pub(super) fn choose_schedulers(view: &View) -> Vec<NodeId> {
     let current: Set<NodeId> = view.schedulers.iter().copied().collect();
     let mut nodes: Vec<NodeId> = topology::staying(view).iter().map(|info| info.peer.node).collect();
@@ -64,7 +64,9 @@ pub(super) fn choose_schedulers(view: &View) -> Vec<NodeId> {
     let needed = if needed > FEWEST_SCHEDULERS { needed.next_multiple_of(2) } else { needed };
     let count = if (needed..2 * needed).contains(&current.len()) { current.len() } else { needed };
     // In the order of a hash, since nodes with neighbouring IDs share a copyset and perhaps a rack.
-    nodes.sort_by_cached_key(|node| (view.voters.contains(node), !current.contains(node), scatter(node.0)));
+    nodes.sort_by_cached_key(|node| {
+        (view.slowness(*node).is_some(), view.voters.contains(node), !current.contains(node), scatter(node.0))
+    });
     nodes.truncate(count);
     let (kept, mut new): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|node| current.contains(node));
     let places = view.schedulers.iter().filter_map(|node| kept.contains(node).then_some(*node).or_else(|| new.pop()));

@@ -86,7 +86,10 @@ impl Reviser<'_> {
                     let ShardConfig { epoch, version, copyset, .. } = config;
                     return ShardConfig { epoch, version, copyset, lost: true, ..ShardConfig::default() };
                 }
-                ShardChange::Abandon { .. } | ShardChange::Evict { .. } | ShardChange::Offer { .. } => {}
+                ShardChange::Abandon { .. }
+                | ShardChange::Evict { .. }
+                | ShardChange::Demote { .. }
+                | ShardChange::Offer { .. } => {}
             }
         }
         let proven: BTreeMap<_, _> = config.proven().map(|peer| (peer.node, peer.incarnation)).collect();
@@ -99,8 +102,10 @@ impl Reviser<'_> {
             config.last_proven = proven;
         }
         for request in requests {
-            if let ShardChange::Evict { copy, .. } = request {
-                self.evict(shard, &mut config, *copy);
+            match request {
+                ShardChange::Evict { copy, .. } => self.evict(shard, &mut config, *copy),
+                ShardChange::Demote { copy, .. } => self.demote(&mut config, *copy),
+                _ => {}
             }
         }
         if config.primary.is_none() {
@@ -146,6 +151,15 @@ impl Reviser<'_> {
             if config.backups.len() > 1 && !must_stay {
                 config.backups.retain(|backup| *backup != copy);
             }
+        }
+    }
+
+    /// The copy is still wanted, and so is taken on as a learner in the same change.
+    fn demote(&self, config: &mut ShardConfig, copy: Peer) {
+        let is_last_steady = self.placement.is_steady(copy.node) && self.steady_copies(config) == 1;
+        let has_all_copies = config.proven().count() >= self.placement.copies.min(self.placement.living_machines);
+        if config.primary.is_some() && config.backups.len() > 1 && has_all_copies && !is_last_steady {
+            config.backups.retain(|backup| *backup != copy);
         }
     }
 

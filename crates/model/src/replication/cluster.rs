@@ -1,6 +1,6 @@
 //! The state of the whole model, and what each step does to it.
 
-use super::coordinator::{Coordinator, Offer, Request};
+use super::coordinator::{Coordinator, Offer, Part, Request};
 use super::copy::{Role, ShardCopy};
 use super::log::{ATTACHING, Entry, Log, SEAL};
 use super::{Budget, Defect, HOME, NODES, Node, Replication};
@@ -37,6 +37,13 @@ pub enum Step {
         primary: Node,
         on: Node,
     },
+    /// It finds a backup silent.
+    Demote {
+        primary: Node,
+        backup: Node,
+    },
+    /// The coordinator takes the node to be slow, until it is pardoned.
+    CallSlow(Node),
     Decide(Request),
     Pardon(Node),
     Offer(Node),
@@ -63,6 +70,7 @@ pub struct Cluster {
     /// Requests on their way that name the present version. The coordinator ignores all others.
     proving: [bool; NODES],
     evicting: [bool; NODES],
+    demoting: [bool; NODES],
     pub left: Budget,
     /// The nodes that have lost some of the log with their power or their disks. Kept only with `memory` durability.
     tailless: [bool; NODES],
@@ -106,7 +114,8 @@ impl Cluster {
             steps.push(if self.is_starting(node) { Step::Join(node) } else { Step::Learn(node) });
             steps.extend(self.proving[node].then_some(Step::Decide(Request::Prove(node))));
             steps.extend(self.evicting[node].then_some(Step::Decide(Request::Evict(node))));
-            steps.extend(self.coordinator.barred[node].then_some(Step::Pardon(node)));
+            steps.extend(self.demoting[node].then_some(Step::Decide(Request::Demote(node))));
+            steps.extend((self.coordinator.barred[node] || self.coordinator.slow[node]).then_some(Step::Pardon(node)));
             steps.extend(self.may_offer(node).then_some(Step::Offer(node)));
             steps.extend(copy.is_attachment_unsynced.then_some(Step::SyncAttachment(node)));
             let leads = matches!(copy.role, Role::Primary(_));
@@ -132,7 +141,7 @@ impl Cluster {
     }
 
     pub fn budgeted_steps(&self, model: &Replication, steps: &mut Vec<Step>) {
-        let Budget { writes, deaths, power_cuts, evictions, bad_disks } = self.left;
+        let Budget { writes, deaths, power_cuts, evictions, slowdowns, bad_disks } = self.left;
         steps.extend((power_cuts > 0).then_some(Step::PowerCut));
         steps.extend((power_cuts > 0 && model.in_memory).then_some(Step::KillAll));
         for (node, copy) in self.copies.iter().enumerate() {
@@ -140,7 +149,10 @@ impl Cluster {
                 steps.extend((writes > 0).then_some(Step::Write(node)));
                 let followers = (0..NODES).filter(|other| evictions > 0 && primary.links[*other].is_some());
                 steps.extend(followers.map(|on| Step::GiveUp { primary: node, on }));
+                let backups = copy.view.all(Part::Backup).filter(|_| slowdowns > 0);
+                steps.extend(backups.map(|backup| Step::Demote { primary: node, backup }));
             }
+            steps.extend((slowdowns > 0 && model.copies < NODES).then_some(Step::CallSlow(node)));
             if deaths > 0 && self.is_member(node) {
                 steps.extend([Step::Bury(node), Step::Crash(node)]);
             }
@@ -206,15 +218,28 @@ impl Cluster {
                     link.evicting = true;
                 }
             }
+            Step::Demote { primary, backup } => {
+                self.left.slowdowns -= 1;
+                self.demoting[backup] |= self.copies[primary].view == self.coordinator.config;
+                if let Role::Primary(primary) = &mut self.copies[primary].role {
+                    primary.links[backup].take_if(|_| model.has(Defect::DemotesBeforeTheCommit));
+                }
+            }
+            Step::CallSlow(node) => {
+                self.left.slowdowns -= 1;
+                self.coordinator.slow[node] = true;
+                self.revise(model, None);
+            }
             Step::Decide(request) => {
                 match request {
                     Request::Prove(node) => self.proving[node] = false,
                     Request::Evict(node) => self.evicting[node] = false,
+                    Request::Demote(node) => self.demoting[node] = false,
                 }
                 self.revise(model, Some(request));
             }
             Step::Pardon(node) => {
-                self.coordinator.barred[node] = false;
+                (self.coordinator.barred[node], self.coordinator.slow[node]) = (false, false);
                 self.revise(model, None);
             }
             Step::Offer(node) => {
@@ -303,7 +328,7 @@ impl Cluster {
         let version = self.coordinator.config.version;
         self.coordinator.revise(model, request);
         if self.coordinator.config.version != version {
-            (self.proving, self.evicting) = Default::default();
+            (self.proving, self.evicting, self.demoting) = Default::default();
         }
     }
 

@@ -44,6 +44,7 @@ impl Config {
 pub enum Request {
     Prove(Node),
     Evict(Node),
+    Demote(Node),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -58,12 +59,14 @@ pub struct Coordinator {
     /// The life of each node that is not known to be dead.
     pub living: [Option<Life>; NODES],
     pub barred: [bool; NODES],
+    pub slow: [bool; NODES],
     pub offers: [Option<Offer>; NODES],
 }
 
 impl Coordinator {
     pub fn set_living(&mut self, node: Node, life: Option<Life>) {
         (self.living[node], self.barred[node], self.offers[node]) = (life, false, None);
+        self.slow[node] = false;
     }
 
     pub fn revise(&mut self, model: &Replication, request: Option<Request>) {
@@ -80,8 +83,12 @@ impl Coordinator {
         for (part, living) in self.config.parts.iter_mut().zip(self.living) {
             part.take_if(|(_, life)| Some(*life) != living);
         }
-        if let Some(Request::Evict(node)) = request {
-            self.evict(node);
+        match request {
+            Some(Request::Evict(node)) => self.evict(node),
+            Some(Request::Demote(node)) if self.config.primary().is_some() && self.config.backups() > 1 => {
+                self.config.parts[node] = None
+            }
+            _ => {}
         }
         let primary = self.config.primary().or_else(|| self.find_primary(model));
         let is_superseded = |(part, living): (Option<(Part, Life)>, Option<Life>)| {
@@ -153,6 +160,7 @@ impl Coordinator {
         let is_fit = |node: &Node| self.living[*node].is_some() && !self.barred[*node];
         let first = Some(HOME).filter(is_fit).unwrap_or(primary);
         let others = (0..NODES).filter(|node| *node != first).filter(is_fit);
+        let others = others.clone().filter(|node| !self.slow[*node]).chain(others.filter(|node| self.slow[*node]));
         let wanted: Vec<Node> = [first].into_iter().chain(others).take(model.copies).collect();
 
         self.config.all(Part::Learner).for_each(|node| self.config.parts[node] = None);

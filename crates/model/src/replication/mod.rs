@@ -45,6 +45,7 @@ pub const GOES_ON_WITHOUT: &str = "a copy that has restarted leads again, though
 pub const BETWEEN_MARKS: &str = "a record is mirrored and not saved";
 pub const TAIL_LOST: &str = "the shard is whole again, after every copy lost power between the two marks";
 pub const AWAITS_ATTACHMENT: &str = "a backup has written an entry and lacks its attachment";
+pub const LEFT_BEHIND: &str = "a record is saved without a copy that still takes itself for a backup";
 pub const EVICTED: &str = "a copy has been evicted";
 
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +73,8 @@ pub struct Budget {
     pub deaths: u8,
     pub power_cuts: u8,
     pub evictions: u8,
+    /// A backup is found silent or, where there is a spare node, any node slow.
+    pub slowdowns: u8,
     /// A shard saves with as few as two copies, so it is sure to survive only one.
     pub bad_disks: u8,
 }
@@ -82,6 +85,7 @@ pub enum Defect {
     SavesWithoutBackups,
     SavesWithoutClosingLearners,
     SavesAlone,
+    DemotesBeforeTheCommit,
     AcknowledgesBeforeSyncing,
     NoFence,
     PromotesLearners,
@@ -177,6 +181,11 @@ impl Model for Replication {
             }),
             Property::sometimes(AWAITS_ATTACHMENT, |model, cluster: &Cluster| {
                 holders(cluster, Part::Backup).any(|copy| copy.whole(model) != copy.log && copy.log == copy.disk)
+            }),
+            Property::sometimes(LEFT_BEHIND, |_, cluster: &Cluster| {
+                let mut backups =
+                    (0..NODES).filter(|node| cluster.copies[*node].view.part(*node) == Some(Part::Backup));
+                backups.any(|node| cluster.is_member(node) && !cluster.copies[node].log.extends(cluster.saved))
             }),
             Property::sometimes(EVICTED, |_, cluster: &Cluster| cluster.coordinator.barred.contains(&true)),
         ]

@@ -33,7 +33,7 @@ pub struct Query {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Observation {
-    /// Without its view.
+    /// Its view has only the members that count as slow.
     pub status: Status,
     pub incarnation: Incarnation,
     pub usage: Usage,

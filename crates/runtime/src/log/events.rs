@@ -91,8 +91,13 @@ fn write(event: LogEvent) {
             };
             warn!(shard = %shard.home(), %copy, owes, patience_ms = ms(patience), "a copy has stalled, and is to be evicted");
         }
+        LogEvent::CopySilent { shard, copy } => {
+            info!(shard = %shard.home(), %copy, "a backup does not answer, so saves are to go on without it");
+        }
+        LogEvent::SlowNode { node, how: Some(how) } => warn!(%node, "a node is slow: {how}"),
+        LogEvent::SlowNode { node, how: None } => info!(%node, "a node no longer counts as slow"),
         LogEvent::CopyDropped { shard, copy, is_alive, view } => {
-            let why = if is_alive { "stalled, leaving or not needed" } else { "its node died" };
+            let why = if is_alive { "stalled, slow, leaving or not needed" } else { "its node died" };
             info!(shard = %shard.home(), %copy, why, view, "a copy is dropped");
         }
         LogEvent::Copies { shard, epoch, backups, learners, view } => {

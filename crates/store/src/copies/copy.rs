@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use upwell_protocol::replication::{Body, Mending, Message, Position};
-use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time};
+use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, View};
 
 use super::disk::{Found, Scribe, Wal};
 use super::holdings::{Holdings, Presence};
@@ -153,11 +153,17 @@ impl ShardCopy {
         self.remains.take_if(|_| leads);
     }
 
-    pub fn handle_message(&mut self, from: Peer, message: Message, events: &mut Vec<Event>) {
+    pub fn note_slow_nodes(&mut self, config: &ShardConfig, view: &View) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.slow = config.holders().copied().filter(|peer| view.slowness(peer.node).is_some()).collect();
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: Peer, message: Message, events: &mut Vec<Event>) {
         let Message { epoch, enrolment, body, .. } = message;
         match (&mut self.role, body) {
             (Role::Primary(primary), Body::ToPrimary(body)) if epoch == primary.epoch() => {
-                primary.handle_message(from, enrolment, body, &self.log);
+                primary.handle_message(now, from, enrolment, body, &self.log);
             }
             (Role::Follower(follower), Body::ToFollower(body)) if follower.follows(from, epoch) => {
                 follower.handle_message(enrolment, body, &mut self.log, &mut self.holdings, events);

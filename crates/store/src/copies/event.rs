@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use upwell_protocol::events::LogEvent;
 use upwell_protocol::replication::{Attestation, Body, Message, Position, ToFollower, ToPrimary};
-use upwell_protocol::{BlobId, DiskOp, Epoch, Lsn, ShardChange, ShardId};
+use upwell_protocol::{BlobId, DiskOp, Duration, Epoch, Lsn, Peer, ShardChange, ShardId, Slowness};
 
 use super::log::Contents;
 
@@ -22,6 +22,15 @@ pub enum Event {
     /// Comes before the copy vouches for so much, which it would have after a kill. `None` if the copy is given up.
     Reaches(ShardId, Option<Position>),
     Propose(ShardChange),
+    /// This backup keeps holding up saves. It is said again about once a second, for as long as that lasts.
+    Lags {
+        copy: Peer,
+        how: Slowness,
+    },
+    /// A sample of this node's own saves, while the view calls it slow.
+    SlowNodeSaved {
+        took: Duration,
+    },
     Log(Box<LogEvent>),
     /// This node is now primary. Nothing counts as saved until [`Event::Saved`] says so,
     /// as it will even of an empty log.

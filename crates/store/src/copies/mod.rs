@@ -134,6 +134,7 @@ impl Copies {
             }
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
             copy.configure(me, charter, config, &mut self.outbox);
+            copy.note_slow_nodes(config, view);
             let at_full_strength = config.primary.is_some() && config.backups.len() + 1 >= full_strength;
             if !listed && (at_full_strength || config.lost) {
                 copy.release_blobs(&mut self.outbox);
@@ -170,7 +171,7 @@ impl Copies {
         self.due = Some(now);
         match message.body {
             Body::Mending(mending) => self.handle_mending(now, from, message.shard, mending),
-            _ => copy.handle_message(from, message, &mut self.outbox),
+            _ => copy.handle_message(now, from, message, &mut self.outbox),
         }
     }
 

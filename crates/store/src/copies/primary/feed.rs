@@ -89,20 +89,34 @@ impl Feed {
         self.entries.timer.hasten(now);
     }
 
-    pub fn poll(&mut self, now: Time, proven: bool, context: &Context, channel: Channel, events: &mut Vec<Event>) {
+    /// Returns whether the follower has been asked for a receipt that is overdue.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        proven: bool,
+        context: &Context,
+        channel: Channel,
+        events: &mut Vec<Event>,
+    ) -> bool {
         self.send_entries(context, channel, events);
         let waiting = self.progress.durable < context.log.tip() || (!proven && self.version < context.config.version);
         let is_unasked = self.take_sync_request(context) && self.progress.durable.index < context.sync_through;
-        if (self.entries.should_ask(now, waiting) || is_unasked)
-            && let Some(after) = context.log.position(self.entries.sent)
-        {
-            channel.tell_follower(ToFollower::Entries { after, entries: Vec::new(), sync_now: is_unasked }, events);
+        let is_overdue = self.entries.should_ask(now, waiting);
+        if is_overdue || is_unasked {
+            self.ask(is_unasked, context, channel, events);
         }
         // Nothing is gained by dropping a follower that is no slower than the primary, whose disk it may even share.
         if context.durable < context.log.tip() && context.durable <= self.progress.durable.max(context.opening) {
             self.entries.timer.excuse();
         }
         self.send_snapshot(now, context, channel, events);
+        is_overdue
+    }
+
+    pub fn ask(&self, sync_now: bool, context: &Context, channel: Channel, events: &mut Vec<Event>) {
+        if let Some(after) = context.log.position(self.entries.sent) {
+            channel.tell_follower(ToFollower::Entries { after, entries: Vec::new(), sync_now }, events);
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -7,7 +7,7 @@ use upwell_protocol::events::{LogEvent, Owed};
 use upwell_protocol::replication::{Position, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, Duration, Peer, ShardChange, Time, earliest};
 
-use super::{Context, blobs::Blobs, feed::Feed, orders::Orders};
+use super::{Context, blobs::Blobs, feed::Feed, orders::Orders, proposal::Proposal, silences::Silences};
 use crate::copies::event::{Channel, Event};
 use crate::copies::limits::{COMMON_STALL_RATIO, LEARNER_PATIENCE_RATIO, OLD_ORDERS_IN_FLIGHT};
 use crate::copies::{log::Log, log::Progress, timer::Timer};
@@ -38,12 +38,13 @@ pub struct Link {
     streams: Option<Streams>,
     /// The attestations to ask for, behind the entries that they concern.
     readers: Vec<(Position, SocketAddr)>,
-    proposal: Option<ShardChange>,
-    proposal_timer: Timer,
+    proposal: Proposal,
+    /// It was a backup until just now, so it has little to catch up with.
+    was_demoted: bool,
 }
 
 impl Link {
-    pub fn new(peer: Peer, proven: bool) -> Self {
+    pub fn new(peer: Peer, proven: bool, was_demoted: bool) -> Self {
         Self {
             peer,
             standing: if proven { Standing::Proven } else { Standing::Learning },
@@ -51,8 +52,8 @@ impl Link {
             invite_timer: Timer::default(),
             streams: None,
             readers: Vec::new(),
-            proposal: None,
-            proposal_timer: Timer::default(),
+            proposal: Proposal::default(),
+            was_demoted,
         }
     }
 
@@ -63,7 +64,18 @@ impl Link {
             self.standing = Standing::Proven;
             return true;
         }
-        is_learner && self.standing != Standing::Proven && !matches!(self.proposal, Some(ShardChange::Evict { .. }))
+        is_learner
+            && self.standing != Standing::Proven
+            && !matches!(self.proposal.change, Some(ShardChange::Evict { .. }))
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.standing == Standing::Proven
+    }
+
+    /// The index of the last entry that it is known to have.
+    pub fn received(&self) -> u64 {
+        self.streams.as_ref().map_or(0, |streams| streams.feed.received())
     }
 
     pub fn orders(&mut self) -> Option<&mut Orders> {
@@ -130,9 +142,8 @@ impl Link {
         }
     }
 
-    pub fn poll(&mut self, now: Time, context: &Context, events: &mut Vec<Event>) {
-        let enrolment = self.streams.as_ref().map_or(0, |streams| streams.enrolment);
-        let channel = Channel { to: self.peer.address, shard: context.shard, epoch: context.config.epoch, enrolment };
+    pub fn poll(&mut self, now: Time, context: &Context, silences: &mut Silences, events: &mut Vec<Event>) {
+        let channel = self.channel(context);
         if self.invite_timer.fires(now, self.streams.is_none()) || (!self.invited && self.streams.is_none()) {
             self.invited = true;
             channel.tell_follower(ToFollower::Invite, events);
@@ -140,8 +151,8 @@ impl Link {
         if let Some(streams) = &mut self.streams {
             streams.orders.poll(now, context, channel, events);
             streams.is_fed = streams.is_fed || streams.may_be_fed(self.peer, context);
-            if streams.is_fed {
-                streams.feed.poll(now, self.standing == Standing::Proven, context, channel, events);
+            if streams.is_fed && streams.feed.poll(now, self.standing == Standing::Proven, context, channel, events) {
+                silences.note_asked(now, self.peer);
             }
             if self.standing == Standing::Learning && streams.are_close(context) {
                 self.standing = Standing::Closing;
@@ -150,25 +161,30 @@ impl Link {
         self.readers
             .drain(..)
             .for_each(|(at, reader)| channel.tell_follower(ToFollower::Attest { at, reader }, events));
-        let proposal = self.wanted_change(context);
-        let changed = proposal != self.proposal;
-        if changed {
-            if let Some(ShardChange::Evict { shard, copy, .. }) = proposal {
-                let patience = self.patience(context);
-                let owes = self.owed_for(patience).expect("only a copy that has stalled is evicted");
-                events.push(Event::Log(Box::new(LogEvent::CopyStalled { shard, copy: copy.node, owes, patience })));
-            }
-            self.proposal = proposal;
-            self.proposal_timer.reset();
+        if let Some(&ShardChange::Evict { shard, copy, .. }) =
+            self.proposal.poll(now, self.wanted_change(context), events)
+        {
+            let patience = self.patience(context);
+            let owes = self.owed_for(patience).expect("only a copy that has stalled is evicted");
+            events.push(Event::Log(Box::new(LogEvent::CopyStalled { shard, copy: copy.node, owes, patience })));
         }
-        if self.proposal_timer.fires(now, self.proposal.is_some()) || changed {
-            events.extend(self.proposal.clone().map(Event::Propose));
+    }
+
+    /// Asks for a receipt, which the follower gives at once.
+    pub fn ask(&self, context: &Context, events: &mut Vec<Event>) {
+        if let Some(streams) = &self.streams {
+            streams.feed.ask(false, context, self.channel(context), events);
         }
+    }
+
+    fn channel(&self, context: &Context) -> Channel {
+        let enrolment = self.streams.as_ref().map_or(0, |streams| streams.enrolment);
+        Channel { to: self.peer.address, shard: context.shard, epoch: context.config.epoch, enrolment }
     }
 
     pub fn deadline(&self) -> Option<Time> {
         let streams = self.streams.iter().flat_map(|streams| [streams.feed.deadline(), streams.orders.deadline()]);
-        earliest(streams.chain([self.invite_timer.deadline(), self.proposal_timer.deadline()]))
+        earliest(streams.chain([self.invite_timer.deadline(), self.proposal.deadline()]))
     }
 
     /// Whether the follower has owed progress for so long.
@@ -186,6 +202,7 @@ impl Link {
 
     fn patience(&self, context: &Context) -> Duration {
         let ratio = match self.standing {
+            Standing::Learning if self.was_demoted && self.streams.is_none() => 1,
             Standing::Learning => LEARNER_PATIENCE_RATIO,
             _ if context.are_all_stalled => COMMON_STALL_RATIO,
             _ => 1,

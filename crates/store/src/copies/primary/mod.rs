@@ -5,8 +5,12 @@ mod batch;
 mod blobs;
 mod cursor;
 mod feed;
+mod laggards;
 mod link;
+mod monitor;
 mod orders;
+mod proposal;
+mod silences;
 
 use std::{net::SocketAddr, sync::Arc};
 
@@ -15,7 +19,7 @@ use serde::Serialize;
 use upwell_protocol::replication::{Entry, Position, SaveCondition, ToPrimary};
 use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, earliest};
 
-use self::{batch::Batch, blobs::Blobs, link::Link};
+use self::{batch::Batch, blobs::Blobs, link::Link, monitor::Monitor};
 use super::log::{Log, Progress, Snapshot};
 use super::{Event, Limits, holdings::Holdings};
 
@@ -44,6 +48,9 @@ pub struct Primary {
     snapshot: Option<Snapshot>,
     blobs: Blobs,
     links: Vec<Link>,
+    monitor: Monitor,
+    /// The holders of copies that the view calls slow.
+    pub slow: Vec<Peer>,
     /// How many streams of orders have been started.
     streams: u64,
 }
@@ -63,6 +70,7 @@ struct Context<'a> {
     blobs: &'a Blobs,
     holdings: &'a Holdings,
     are_all_stalled: bool,
+    slow: &'a [Peer],
 }
 
 impl Primary {
@@ -92,6 +100,8 @@ impl Primary {
             snapshot: None,
             blobs: Blobs::inherited(log, holdings),
             links: Vec::new(),
+            monitor: Monitor::default(),
+            slow: Vec::new(),
             streams: 0,
         };
         primary.link_followers();
@@ -111,11 +121,13 @@ impl Primary {
         if config.version != self.config.version {
             self.config = config.clone();
             self.link_followers();
+            self.monitor.configure(config);
             self.blobs.check_all();
         }
     }
 
-    pub fn handle_message(&mut self, from: Peer, enrolment: u64, message: ToPrimary, log: &Log) {
+    pub fn handle_message(&mut self, now: Time, from: Peer, enrolment: u64, message: ToPrimary, log: &Log) {
+        self.monitor.silences.note_heard(now, from);
         // Until this node has seen that version, it cannot tell what became of its own proposals.
         if enrolment > self.config.version {
             return;
@@ -291,14 +303,18 @@ impl Primary {
             blobs,
             holdings,
             are_all_stalled,
+            slow: &self.slow,
         };
-        self.links.iter_mut().for_each(|link| link.poll(now, &context, out));
+        self.links.iter_mut().for_each(|link| link.poll(now, &context, &mut self.monitor.silences, out));
+        if !self.links.is_empty() {
+            self.monitor.poll(now, self.charter.durability, &self.links, &context, out);
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest(
-            self.links.iter().map(Link::deadline).chain([self.blobs.deadline(), self.blobs.attachments.deadline()]),
-        )
+        let others =
+            [self.blobs.deadline(), self.blobs.attachments.deadline(), self.links.first().and(self.monitor.deadline())];
+        earliest(self.links.iter().map(Link::deadline).chain(others))
     }
 
     /// Call before the log is cut, which may take the last saved entry.
@@ -321,10 +337,15 @@ impl Primary {
             return;
         }
         let ShardConfig { backups, learners, .. } = &*self.config;
+        let proven: Vec<_> = self.links.iter().filter(|link| link.is_proven()).map(|link| link.peer).collect();
         self.links.retain_mut(|link| link.survives(backups.contains(&link.peer), learners.contains(&link.peer)));
         for &peer in self.config.followers() {
             if self.links.iter().all(|link| link.peer != peer) {
-                self.links.push(Link::new(peer, backups.contains(&peer)));
+                self.links.push(Link::new(
+                    peer,
+                    backups.contains(&peer),
+                    proven.contains(&peer) && !backups.is_empty(),
+                ));
             }
         }
     }

@@ -47,7 +47,7 @@ impl Coordinator {
                     seniority: 0,
                     alive: true,
                     duty: Default::default(),
-                    room: Default::default(),
+                    health: Default::default(),
                 }),
             )
         };
@@ -108,6 +108,7 @@ impl Coordinator {
     pub fn handle(&mut self, change: ShardChange) {
         let (ShardChange::Prove { shard, version, .. }
         | ShardChange::Evict { shard, version, .. }
+        | ShardChange::Demote { shard, version, .. }
         | ShardChange::Offer { shard, version, .. }) = change
         else {
             panic!("no copy proposes {change:?}")
@@ -130,6 +131,9 @@ impl Coordinator {
             ShardChange::Evict { copy, .. } => {
                 config.learners.retain(|&peer| peer != copy);
                 config.backups.retain(|&peer| peer != copy);
+            }
+            ShardChange::Demote { copy, .. } => {
+                config.learners.extend(config.backups.extract_if(.., |peer| *peer == copy));
             }
             ShardChange::Abandon { .. } | ShardChange::Restart { .. } => {}
             ShardChange::Offer { from, reach, .. } => {

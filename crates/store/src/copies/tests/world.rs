@@ -373,6 +373,7 @@ impl World {
                 assert!(machine.led.insert(shard, led).is_none());
             }
             Event::Demoted { shard } => assert!(machine.led.remove(&shard).is_some()),
+            Event::Lags { .. } | Event::SlowNodeSaved { .. } => {}
             Event::LostAttachment(_) => machine.must_restart = true,
             Event::Saved { shard, through, mirrored } => {
                 assert!(mirrored >= through);
