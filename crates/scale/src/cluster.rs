@@ -70,6 +70,10 @@ impl Cluster {
         self.machines[machine].power_off();
     }
 
+    pub fn set_sync_us(&mut self, machine: usize, sync_us: f64) {
+        self.machines[machine].shape.costs.sync_us = sync_us;
+    }
+
     pub fn now(&self) -> Time {
         self.now
     }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use serde::Serialize;
 use upwell_scale::Failure;
-use upwell_scale::scenarios::{ActorStart, Disaster, HotThings, Membership, OldActors, Steady};
+use upwell_scale::scenarios::{ActorStart, Disaster, HotThings, Membership, OldActors, SlowDisks, Steady};
 
 /// Simulates a large cluster of real nodes that pay for CPU, packets and disk.
 #[derive(Parser)]
@@ -16,6 +16,7 @@ enum Scenario {
     ActorStart(ActorStart),
     Disaster(Disaster),
     OldActors(OldActors),
+    SlowDisks(SlowDisks),
 }
 
 fn print(outcome: Result<impl Serialize, Failure>) -> ExitCode {
@@ -38,6 +39,7 @@ fn main() -> ExitCode {
         Scenario::HotThings(scenario) => print(scenario.run()),
         Scenario::ActorStart(scenario) => print(scenario.run()),
         Scenario::Disaster(scenario) => print(scenario.run()),
+        Scenario::SlowDisks(scenario) => print(scenario.run()),
         Scenario::OldActors(scenario) => print(scenario.run()),
     }
 }

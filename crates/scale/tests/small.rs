@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use upwell_scale::Count;
-use upwell_scale::scenarios::{ActorStart, Disaster, HotThings, Membership, OldActors, Steady};
+use upwell_scale::scenarios::{ActorStart, Disaster, HotThings, Membership, OldActors, SlowDisks, Steady};
 
 /// A tenth of the full load, on machines to match.
 const LIGHT: &str = "scenario --cores 6 --actors 2 --rate 76 --threads 1";
@@ -159,4 +159,12 @@ fn lasting_overflow_goes_to_a_few_helpers_and_seldom_through_a_global_scheduler(
     assert!(counts[Count::Tasks].total >= 0.98 * f64::from(report.tasks_offered_per_s), "{counts:?}");
     assert!(counts[Count::Credit].total <= counts[Count::TasksRun].total / 10.0, "{counts:?}");
     assert!(report.peers.most <= 48.0, "{:?}", report.peers);
+}
+
+#[test]
+fn slow_disks_soon_hold_up_no_healthy_node_and_then_nothing_moves() {
+    let seconds = scenario::<SlowDisks>("--nodes 24 --slow 2 --undeclared").run().unwrap();
+    assert!(seconds[1].healthy_nodes_held_up >= 2, "{seconds:?}");
+    let later = seconds[5..].iter().map(|it| (it.healthy_nodes_held_up, it.nodes_called_slow, it.views, it.restarts));
+    assert_eq!(Vec::from_iter(later), [(0, 2, 0, 0.0); 2], "{seconds:?}");
 }

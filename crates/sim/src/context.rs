@@ -97,6 +97,11 @@ impl Context {
         self.agenda.add(*last, event);
     }
 
+    /// How much longer than usual the node's disk takes over a sync.
+    pub fn sync_delay(&mut self, host: HostId) -> Duration {
+        self.network.sicknesses.sync_delay(self.agenda.now(), host, &mut self.rng)
+    }
+
     pub fn transmit(&mut self, packet: Packet) {
         self.network.transmit(packet, &mut self.agenda, &mut self.rng, &mut self.trace);
     }

@@ -2,7 +2,7 @@
 
 use upwell_protocol::{DiskSpace, Duration};
 
-use crate::cluster::{Congestion, Cut, Damage, Noise};
+use crate::cluster::{Congestion, Cut, Damage, Noise, Sickness};
 use crate::context::{DriverId, HostId};
 use crate::tripwire::Plant;
 
@@ -53,6 +53,7 @@ pub enum Fault {
     /// These last until [`Fault::MendLinks`].
     BreakLinks(Vec<Cut>),
     MendLinks,
+    Sicken(Vec<HostId>, Sickness, Duration),
     Noise(Noise, Duration),
     Congest(Congestion, Duration),
     /// No blob gets from one node to another, though messages do.

@@ -28,14 +28,15 @@ pub use agenda::Agenda;
 pub use audit::{audit, finish_work};
 pub use broken_links::run_broken_links;
 pub use catastrophe::run_catastrophe;
-pub use cluster::{Bottleneck, Congestion, Cut, Damage, Noise, address_of, host_at};
+pub use cluster::{Bottleneck, Congestion, Cut, Damage, Noise, Sickness, address_of, host_at};
 pub use context::{Activity, DriverId, HostId};
 pub use fault::{Death, Fault};
 pub use oracle::{Oracle, Promise, Violation};
 pub use outage::run_outage;
 pub use rng::{Rng, mix};
 pub use run::{
-    Report, run_ahead, run_dense, run_in_memory, run_panics, run_seed, run_seeds, run_with_cuts, run_with_reserves,
+    Report, run_ahead, run_dense, run_in_memory, run_panics, run_seed, run_seeds, run_sick, run_with_cuts,
+    run_with_reserves,
 };
 pub use setup::{Costs, Setup};
 pub use simulation::Simulation;

@@ -5,7 +5,7 @@ use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
 use clap::{Parser, ValueEnum};
 use upwell_sim::{
     Detail, Report, run_ahead, run_broken_links, run_dense, run_in_memory, run_outage, run_panics, run_seed, run_seeds,
-    run_with_cuts,
+    run_sick, run_with_cuts,
 };
 
 /// Runs simulated clusters through random faults, and checks every promise.
@@ -23,7 +23,8 @@ struct Options {
     // Each of the flags below gains faults or modes that the usual run seldom or never has; what they find for their
     // time was not measured. They are off because a run can have only one. Turn one on after a change to what it
     // strikes. See, in their order, journal/broken-links.md, journal/bugs.md, journal/panics.md, journal/two-marks.md,
-    // journal/running-ahead.md, journal/bugs/S6-machine-never-returns.md and journal/state-with-outputs.md.
+    // journal/running-ahead.md, journal/bugs/S6-machine-never-returns.md, journal/state-with-outputs.md and
+    // journal/sick-machines.md.
     /// In place of the usual faults, break links and leave them broken until all work is done.
     #[arg(long)]
     broken_links: bool,
@@ -45,6 +46,9 @@ struct Options {
     /// Let most workers send a cut with each batch of their outputs.
     #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory", "run_ahead", "outage"])]
     cuts: bool,
+    /// Make disks and links slow, among the usual faults.
+    #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory", "run_ahead", "outage", "cuts"])]
+    sick: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -80,12 +84,14 @@ fn tell(seed: u64, level: Level, run: fn(u64, Detail) -> Report) -> bool {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, trace, threads, broken_links, dense, panics, memory, run_ahead: is_ahead, outage, cuts } =
+    let Options { seeds, trace, threads, broken_links, dense, panics, memory, run_ahead: is_ahead, outage, cuts, sick } =
         Options::parse();
     let run = if broken_links {
         run_broken_links
     } else if outage {
         run_outage
+    } else if sick {
+        run_sick
     } else if cuts {
         run_with_cuts
     } else if panics {

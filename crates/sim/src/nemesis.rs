@@ -8,18 +8,19 @@ use upwell_protocol::{Durability, Duration, NodeId, ShardId, View};
 use upwell_store::tables::Record;
 
 use crate::audit;
-use crate::cluster::{Bottleneck, Congestion, Cut, Damage, Host, Noise};
-use crate::context::HostId;
+use crate::cluster::{Bottleneck, Congestion, Cut, Damage, Host, Noise, Sickness};
+use crate::context::{DriverId, HostId};
 use crate::fault::{Death, Fault};
 use crate::oracle::{Promise, Violation};
 use crate::rng::Rng;
 use crate::setup::Setup;
 use crate::simulation::Simulation;
 use crate::tripwire::Plant;
-use crate::workload::FunctionId;
+use crate::workload::{Function, FunctionId, Instruction};
 
 /// No fault begins later than this after the first, so that a gone driver's refs outlast them all.
 const LONGEST_TORMENT: Duration = Duration::from_secs(15);
+const SAVES: usize = 60;
 const LONGEST_FAULT_MS: usize = 5_000;
 /// Nothing outside the coordinator shows whether a voter has caught up, so it is given this long to.
 const VOTER_CATCH_UP: Duration = Duration::from_millis(1_500);
@@ -55,6 +56,9 @@ enum Kind {
     /// A shard panics at one of its next few records, and perhaps again as it starts.
     Panic,
     PowerOffSeveral,
+    SlowDisk,
+    SlowLink,
+    LossyLink,
 }
 
 pub struct Nemesis {
@@ -64,6 +68,8 @@ pub struct Nemesis {
     /// A disk has been damaged, and the cluster has not been seen whole since.
     is_wounded: bool,
     is_dense: bool,
+    /// A slow machine is noticed only by those whose saves it holds up.
+    keeps_all_saving: bool,
 }
 
 impl Kind {
@@ -74,7 +80,7 @@ impl Kind {
         match self {
             CrashWorkers | StallDisk | BreakSession | CutOffDriver | KillDriver | ResetConnections => true,
             // These have runs of their own.
-            Panic | PowerOffSeveral => false,
+            Panic | PowerOffSeveral | SlowDisk | SlowLink | LossyLink => false,
             KillSeveral | PowerOffEverything | FailDisk | FillDisk => is_on_disk,
             DamageDisk | DestroyMachine => has_copies,
             WipeLonePrimary => is_on_disk && has_copies,
@@ -99,7 +105,7 @@ impl Nemesis {
             (0..Kind::LENGTH).map(Kind::from_usize).filter(|kind| kind.is_survivable(setup)).collect();
         let mut kinds: Vec<_> = (0..rng.pick(&[1, 2, 3, 5, 8])).map(|_| rng.pick(&possible)).collect();
         kinds.extend(Some(Kind::KillNode).filter(|kind| possible.contains(kind) && rng.percent(40)));
-        Nemesis { rng, kinds, is_wounded: false, is_dense: false }
+        Nemesis { rng, kinds, is_wounded: false, is_dense: false, keeps_all_saving: false }
     }
 
     /// Many more faults, all of kinds that make shards move, and mostly with damage to disks among them.
@@ -112,7 +118,7 @@ impl Nemesis {
         let mut kinds: Vec<_> = (0..rng.within(1..=4)).map(|_| rng.pick(&possible)).collect();
         let damage = rng.pick(&[DamageDisk, DamageDisk, WipeLonePrimary]);
         kinds.extend(Some(damage).filter(|kind| kind.is_survivable(setup) && rng.percent(70)));
-        Nemesis { rng, kinds, is_wounded: false, is_dense: true }
+        Nemesis { rng, kinds, is_wounded: false, is_dense: true, keeps_all_saving: false }
     }
 
     /// Half of the faults strike between the two marks of `memory` durability, on many nodes at once.
@@ -120,6 +126,16 @@ impl Nemesis {
         let mut nemesis = if setup.seed.is_multiple_of(4) { Nemesis::draw_dense(setup) } else { Nemesis::draw(setup) };
         let blackout = nemesis.rng.pick(&[Kind::KillSeveral, Kind::PowerOffEverything, Kind::PowerOffSeveral]);
         nemesis.kinds.extend(vec![blackout; nemesis.kinds.len()]);
+        nemesis
+    }
+
+    /// Half of the faults make a machine slow, or now and then all of them, for long enough that its copies move.
+    pub fn draw_sickness(setup: &Setup) -> Self {
+        let mut nemesis = if setup.seed.is_multiple_of(2) { Nemesis::draw_dense(setup) } else { Nemesis::draw(setup) };
+        for _ in 0..nemesis.kinds.len() {
+            nemesis.kinds.push(nemesis.rng.pick(&[Kind::SlowDisk, Kind::SlowLink, Kind::LossyLink]));
+        }
+        nemesis.keeps_all_saving = true;
         nemesis
     }
 
@@ -143,6 +159,7 @@ impl Nemesis {
         let nodes = sim.setup.machines.len();
         let mut latecomers = nodes - sim.setup.latecomers..nodes;
         scripts.iter().for_each(|script| _ = sim.start_driver(*script, self.rng.below(nodes)));
+        let savers = if self.keeps_all_saving { start_savers(sim, latecomers.start) } else { Vec::new() };
         for _ in 0..self.rng.pick(if self.is_dense { &[16, 24, 32] } else { &[1, 2, 4, 8, 16] }) {
             let kind = self.rng.pick(&self.kinds);
             if kind.destroys_data(&sim.setup) && (self.is_wounded || kind == Kind::DestroyMachine) {
@@ -151,7 +168,7 @@ impl Nemesis {
             if self.kinds.contains(&Kind::DamageDisk) && self.rng.percent(50) {
                 sim.strike(Fault::BackUpDisks);
             }
-            if sim.living_drivers().len() < 2 {
+            if sim.living_drivers().iter().filter(|driver| !savers.contains(driver)).count() < 2 {
                 sim.start_driver(self.rng.pick(scripts), self.rng.below(nodes));
             }
             if self.rng.percent(10) {
@@ -290,6 +307,18 @@ impl Nemesis {
                 let queue = Duration::from_millis(self.rng.pick(&[0, 0, 50, 400, 1_500]));
                 Fault::Congest(Congestion { at, mbit: self.rng.pick(&[3, 30, 100]), queue }, 2 * span)
             }
+            Kind::SlowDisk | Kind::SlowLink | Kind::LossyLink => {
+                let sickness = match kind {
+                    Kind::SlowDisk => Sickness::SlowDisk(self.rng.span_ms(30..=600)),
+                    Kind::SlowLink => Sickness::SlowLink(self.rng.span_ms(20..=300)),
+                    _ => Sickness::LossyLink { percent: self.rng.pick(&[2, 10, 30]) },
+                };
+                Fault::Sicken(
+                    if self.rng.percent(85) { machine } else { everyone },
+                    sickness,
+                    LONGEST_TORMENT / 3 + span,
+                )
+            }
             Kind::ResetConnections => Fault::ResetConnections(host),
             Kind::BreakSession => Fault::BreakSession(self.rng.try_pick(&sim.living_drivers())?),
             Kind::CutOffDriver => {
@@ -324,6 +353,16 @@ impl Nemesis {
         let chosen = self.rng.try_pick(&candidates).map(|node| node.0 as HostId);
         chosen.filter(|host| everyone.contains(host)).unwrap_or_else(|| self.rng.pick(everyone))
     }
+}
+
+/// A driver for each node, which puts small values for as long as faults may begin.
+fn start_savers(sim: &mut Simulation, nodes: usize) -> Vec<DriverId> {
+    let round = |slot| {
+        let put = Instruction::Put { large: false, export: None };
+        [put, Instruction::Get(vec![slot]), Instruction::Compute(LONGEST_TORMENT / SAVES as u32)]
+    };
+    let script = sim.add_script(Function::of(Vec::from_iter((0..SAVES).flat_map(round))));
+    (0..nodes).map(|host| sim.start_driver(script, host)).collect()
 }
 
 fn hosts_of_displaced_shards(view: &View) -> Vec<NodeId> {

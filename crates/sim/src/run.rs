@@ -43,6 +43,11 @@ pub fn run_in_memory(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against(Nemesis::draw_blackouts, setup, trace.into())
 }
 
+/// The same, with slow disks, and slow and lossy links.
+pub fn run_sick(seed: u64, trace: impl Into<Trace>) -> Report {
+    run_against(Nemesis::draw_sickness, Setup::draw(seed), trace.into())
+}
+
 /// The same, and most programs run ahead of the log. Each kind of run above has its turn.
 pub fn run_ahead(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against_any(Setup { ahead_percent: 80, ..Setup::draw(seed) }, trace.into())

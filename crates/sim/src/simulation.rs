@@ -290,6 +290,9 @@ impl Simulation {
             Fault::Partition(cuts, span) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, lasting(span))),
             Fault::BreakLinks(cuts) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, Time(u64::MAX))),
             Fault::MendLinks => cx.network.mend(),
+            Fault::Sicken(hosts, sickness, span) => {
+                hosts.into_iter().for_each(|host| cx.network.sicknesses.add(host, sickness, lasting(span)))
+            }
             Fault::Noise(noise, span) => cx.network.disturb(noise, lasting(span)),
             Fault::Congest(congestion, span) => cx.network.congest(congestion, lasting(span)),
             Fault::StallBlobs(span) => cx.network.stall_blobs(lasting(span)),

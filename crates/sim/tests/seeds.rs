@@ -5,7 +5,7 @@ use std::thread;
 use upwell_protocol::Failure;
 use upwell_sim::{
     Detail, Report, run_ahead, run_broken_links, run_catastrophe, run_in_memory, run_outage, run_panics, run_seed,
-    run_seeds, run_with_cuts,
+    run_seeds, run_sick, run_with_cuts,
 };
 
 #[test]
@@ -101,4 +101,15 @@ fn workers_that_go_on_from_cuts_keep_every_promise() {
 fn so_do_those_whose_cuts_are_kept_in_reserve() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     assert_eq!(run_seeds(0..300, threads, upwell_sim::run_with_reserves), []);
+}
+
+#[test]
+fn slow_disks_and_links_break_no_promise() {
+    let mut runs_with_slow_nodes = 0;
+    for seed in 0..100 {
+        let Report { verdict, simulation, .. } = run_sick(seed, Detail::Faults);
+        verdict.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", simulation.trace().story()));
+        runs_with_slow_nodes += usize::from(simulation.trace().story().contains("SlowNode"));
+    }
+    assert!(runs_with_slow_nodes > 10, "only {runs_with_slow_nodes} runs had a node count as slow");
 }

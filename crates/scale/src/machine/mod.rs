@@ -60,7 +60,7 @@ pub struct Context<'a> {
 pub struct Machine {
     pub index: usize,
     pub meter: Meter,
-    shape: Shape,
+    pub shape: Shape,
     agenda: Agenda<Event>,
     /// `None` once the machine is off.
     runtime: Option<Runtime>,

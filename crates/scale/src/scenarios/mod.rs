@@ -5,6 +5,7 @@ mod disaster;
 mod hot_things;
 mod membership;
 mod old_actors;
+mod slow_disks;
 mod steady;
 
 use upwell_protocol::Duration;
@@ -14,6 +15,7 @@ pub use self::disaster::Disaster;
 pub use self::hot_things::HotThings;
 pub use self::membership::Membership;
 pub use self::old_actors::OldActors;
+pub use self::slow_disks::SlowDisks;
 pub use self::steady::Steady;
 use crate::cluster::{Cluster, Failure};
 use crate::programs::learning::learn;

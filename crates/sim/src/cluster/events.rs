@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use upwell_node::{Input, Output, Replay};
+use upwell_protocol::events::LogEvent;
 use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Time, Variables, Volume};
 
 use super::network::Packet;
@@ -59,6 +60,9 @@ pub fn tell_output(host: usize, output: &Output, cx: &mut Context) {
         }
         Output::Disk(..) => cx.tell(Detail::Everything, format_args!("n{host} -> {output:?}")),
         Output::Log(line) | Output::Panicked(line) => cx.tell(Detail::Faults, format_args!("n{host} logs: {line}")),
+        Output::Event(event) if matches!(**event, LogEvent::SlowNode { .. } | LogEvent::CopySilent { .. }) => {
+            cx.tell(Detail::Faults, format_args!("n{host} logs: {event:?}"))
+        }
         Output::Exit { outcome } => cx.tell(Detail::Faults, format_args!("n{host} exits: {outcome}")),
         Output::Disown { reason, .. } => cx.tell(Detail::Faults, format_args!("n{host} sets its data aside: {reason}")),
         Output::Restart { reason, .. } => cx.tell(Detail::Faults, format_args!("n{host} restarts itself: {reason}")),

@@ -7,6 +7,7 @@ mod fabric;
 mod host;
 mod network;
 mod process;
+mod sickness;
 mod watcher;
 mod writer;
 
@@ -15,3 +16,4 @@ pub use events::HostEvent;
 pub use fabric::{Bottleneck, Congestion};
 pub use host::Host;
 pub use network::{Cut, Network, Noise, Packet, address_of, host_at};
+pub use sickness::Sickness;

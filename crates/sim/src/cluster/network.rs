@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::blobs::Content;
 use super::fabric::{Congestion, Fabric};
+use super::sickness::Sicknesses;
 use crate::agenda::Agenda;
 use crate::context::{Event, HostId};
 use crate::rng::Rng;
@@ -93,6 +94,7 @@ pub struct Network {
     /// Each with the time at which it ends.
     cuts: Vec<(Cut, Time)>,
     noise: (Noise, Time),
+    pub sicknesses: Sicknesses,
     blobs_stalled_until: Time,
     /// When the latest message on each link arrives.
     links: Map<(HostId, HostId), Time>,
@@ -101,8 +103,17 @@ pub struct Network {
 
 impl Network {
     pub fn new(setup: &Setup) -> Self {
-        let (cuts, noise, blobs_stalled_until, links, encoding) = Default::default();
-        Network { costs: setup.costs, fabric: Fabric::new(setup), cuts, noise, blobs_stalled_until, links, encoding }
+        let (cuts, noise, sicknesses, blobs_stalled_until, links, encoding) = Default::default();
+        Network {
+            costs: setup.costs,
+            fabric: Fabric::new(setup),
+            cuts,
+            noise,
+            sicknesses,
+            blobs_stalled_until,
+            links,
+            encoding,
+        }
     }
 
     pub fn cut(&mut self, cut: Cut, until: Time) {
@@ -162,7 +173,8 @@ impl Network {
         }
 
         let transfer = self.fabric.carry(now, *from, *to, size_bytes);
-        let mut at = now + rng.around(self.costs.latency) + transfer;
+        let mut at =
+            now + rng.around(self.costs.latency) + transfer + self.sicknesses.packet_delay(now, [*from, *to], rng);
         if rng.percent(noise.delay_percent) {
             at = at + rng.around(noise.delay / 2);
         } else if !matches!(packet.cargo, Cargo::Piece { .. }) {

@@ -333,6 +333,7 @@ impl Process {
             Output::PersistBlob { blob, .. } | Output::MirrorBlob(blob) => {
                 self.blobs.read(blob, "persist", &mut cx.oracle);
                 let at = self.writer.log_busy_until().max(cx.now()) + cx.rng.around(2 * cx.costs.sync);
+                let at = at + cx.sync_delay(self.life.host);
                 let ticket = self.blobs.begin_persisting(blob);
                 if matches!(output, Output::MirrorBlob(_)) {
                     cx.after_about(cx.costs.turn, Event::Host(self.life, HostEvent::BlobMirrored(blob, ticket)));

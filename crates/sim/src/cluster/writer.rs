@@ -49,7 +49,8 @@ impl Writer {
             }
             DiskOp::Sync { ticket } => {
                 let busy_until = &mut self.busy_until[volume as usize];
-                *busy_until = (cx.now() + cx.rng.around(cx.costs.sync)).max(*busy_until);
+                *busy_until =
+                    (cx.now() + cx.rng.around(cx.costs.sync) + cx.sync_delay(self.life.host)).max(*busy_until);
                 cx.agenda.add(*busy_until, Event::Host(self.life, HostEvent::Synced(volume, *ticket)));
             }
         }

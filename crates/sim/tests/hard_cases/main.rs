@@ -13,6 +13,7 @@ mod links;
 mod overtaking;
 mod panics;
 mod round_trips;
+mod sickness;
 mod values;
 
 use upwell_protocol::{Duration, NodeId, Placement};
