@@ -90,9 +90,7 @@ impl Replay {
                     copied_blobs,
                 }))
             }
-            Purpose::Snapshot => {
-                Product::Snapshot { at: end, tables: codec::encode(&tables).into_boxed_slice().into() }
-            }
+            Purpose::Snapshot => Product::Snapshot { at: end, tables: codec::encode_exactly(&tables).into() },
         }
     }
 }

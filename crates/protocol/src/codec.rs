@@ -25,6 +25,13 @@ pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     bytes
 }
 
+/// For what is large. It is measured first, since a buffer that doubles takes up to three times as much meanwhile.
+pub fn encode_exactly<T: Serialize>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(size(value));
+    encode_into(value, &mut bytes);
+    bytes
+}
+
 /// Appends the encoding of `value` to `bytes`.
 pub fn encode_into<T: Serialize>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("our types have known lengths");
@@ -35,6 +42,41 @@ pub fn encode_within<T: Serialize>(value: &T, max_bytes: usize) -> Option<Vec<u8
     let mut bytes = Vec::new();
     postcard::serialize_with_flavor(value, Bounded { appender: Appender(&mut bytes), max_bytes }).ok()?;
     Some(bytes)
+}
+
+/// The length of its encoding. No payload is read for that.
+pub fn size<T: Serialize>(value: &T) -> usize {
+    size_within(value, usize::MAX).expect("our types have known lengths")
+}
+
+/// The same, but it gives up after so many numbers and payloads.
+pub fn size_within<T: Serialize>(value: &T, max_pieces: usize) -> Option<usize> {
+    postcard::serialize_with_flavor(value, Counter { size_bytes: 0, pieces_left: max_pieces }).ok()
+}
+
+struct Counter {
+    size_bytes: usize,
+    pieces_left: usize,
+}
+
+impl Flavor for Counter {
+    type Output = usize;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.pieces_left = self.pieces_left.checked_sub(1).ok_or(postcard::Error::SerializeBufferFull)?;
+        self.size_bytes += bytes.len();
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<usize> {
+        Ok(self.size_bytes)
+    }
 }
 
 struct Appender<'a>(&'a mut Vec<u8>);

@@ -3,6 +3,8 @@
 //! A checkpoint may need a library that has since been upgraded, or may simply not load. So what it cuts off a job is put
 //! aside as the job's *fallback*, until the node finds that too costly. To fall back is to undo those cuts.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::Backlog;
@@ -15,6 +17,7 @@ use super::{Effect, Tables};
 /// What it takes to hold an object, whatever its size.
 const HOLD_BYTES: u64 = 256;
 const STEP_BYTES: u64 = 400;
+const LARGE_CUT_BYTES: usize = 8 << 20;
 /// For an object of another shard's, whose size nobody here has needed to know.
 const UNKNOWN_BYTES: u64 = 1 << 20;
 
@@ -23,18 +26,57 @@ pub(super) struct Fallback {
     /// What the actor was restored from before the first cut, unless that was its constructor.
     checkpoint: Option<Value>,
     is_image: bool,
-    /// The oldest first. They stay encoded, since they are hardly ever read.
-    cuts: Vec<Bytes>,
+    /// The oldest first.
+    cuts: Vec<Kept>,
     /// Of all that the cuts and the checkpoint held, but for actors: those must end with their last handle in use.
     holds: Vec<ObjectId>,
 }
 
 /// Something that a checkpoint or a savepoint has taken off a job.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Cut {
     Steps(Vec<Step>),
     Front { index: u64, front: Front },
     Turns(Vec<Bytes>),
+}
+
+/// A cut is hardly ever read, so it is kept encoded. But a large one is about to be given up, and is not worth that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Bytes", into = "Bytes")]
+enum Kept {
+    Encoded(Bytes),
+    Large { cut: Arc<Cut>, size_bytes: usize },
+}
+
+impl Kept {
+    fn new(cut: Cut) -> Self {
+        match codec::encode_within(&cut, LARGE_CUT_BYTES) {
+            Some(bytes) => Kept::Encoded(bytes.into()),
+            None => Kept::Large { size_bytes: codec::size(&cut), cut: cut.into() },
+        }
+    }
+
+    fn size_bytes(&self) -> u64 {
+        match self {
+            Kept::Encoded(bytes) => bytes.len() as u64,
+            Kept::Large { size_bytes, .. } => *size_bytes as u64,
+        }
+    }
+}
+
+impl From<Bytes> for Kept {
+    fn from(bytes: Bytes) -> Self {
+        Kept::Encoded(bytes)
+    }
+}
+
+impl From<Kept> for Bytes {
+    fn from(kept: Kept) -> Self {
+        match kept {
+            Kept::Encoded(bytes) => bytes,
+            Kept::Large { cut, .. } => codec::encode_exactly(&*cut).into(),
+        }
+    }
 }
 
 impl Cut {
@@ -74,7 +116,7 @@ impl Job {
     pub(super) fn put_aside(&mut self, cut: Cut) -> Vec<ObjectId> {
         let mut freed = cut.holds();
         if let Some(fallback) = self.annex.as_mut().and_then(|annex| annex.fallback.as_mut()) {
-            fallback.cuts.push(codec::encode(&cut).into());
+            fallback.cuts.push(Kept::new(cut));
             fallback.holds.extend(freed.extract_if(.., |id| !id.is_actor()));
         }
         freed
@@ -87,7 +129,7 @@ impl Tables {
         let Some((job, fallback)) = self.job(id).and_then(|job| Some((job, job.fallback()?))) else { return true };
         let current = job.actor.as_ref().and_then(|actor| actor.checkpoint.as_ref()?.blob()).map(|blob| blob.id);
         let older = fallback.checkpoint.iter().filter(|old| old.blob().is_none_or(|blob| Some(blob.id) != current));
-        let own_bytes = fallback.cuts.iter().map(|cut| cut.len() as u64).chain(older.map(size_of)).sum();
+        let own_bytes = fallback.cuts.iter().map(Kept::size_bytes).chain(older.map(size_of)).sum();
         let room_bytes = limit_bytes.checked_sub(own_bytes);
         let handles = room_bytes.and_then(|room| self.weigh(job, fallback.holds.iter().copied(), room));
         handles.is_some_and(|handles| handles.is_empty())
@@ -163,8 +205,8 @@ pub(super) fn fall_back(d: &mut Delivery, id: TaskId) {
     let annex = job.annex.get_or_insert_default();
     let Fallback { checkpoint, is_image, cuts, .. } = *annex.fallback.take().expect("it has one to fall back on");
     annex.savepoints.clear();
-    for cut in cuts.iter().rev() {
-        match codec::decode(cut).expect("it was encoded as a cut") {
+    for cut in cuts.into_iter().rev().map(Bytes::from) {
+        match codec::decode(&cut).expect("it was encoded as a cut") {
             Cut::Steps(steps) => job.prepend(steps),
             Cut::Front { index, front } => job.step_mut(index).rejoin(front),
             Cut::Turns(turns) => drop(job.background_mut().turns.splice(..0, turns)),

@@ -82,7 +82,7 @@ pub struct Step {
 }
 
 /// The part of a step's history that a cut has taken off.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Front {
     pub history: Vec<Event>,
     pub inputs: Vec<u8>,

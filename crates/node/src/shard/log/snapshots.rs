@@ -14,6 +14,8 @@ use crate::{Output, Replay};
 const TIDY_GAP: Duration = Duration::from_secs(5);
 /// A snapshot that is made for the sake of room is used only if it frees at least one part in this many.
 const LEAST_GAIN_RATIO: usize = 8;
+/// Of the shortest log that has snapshots.
+const LONG_LOG_RATIO: usize = 8;
 /// No entry is encoded in less.
 const LEAST_ENTRY_BYTES: usize = 16;
 
@@ -21,6 +23,8 @@ pub(crate) struct Snapshots {
     pub epoch: Epoch,
     /// How many entries the last snapshot has.
     entries: usize,
+    /// What the tables came to, when a snapshot was last put off for that.
+    live_bytes: usize,
     tidy_at: Option<Time>,
     /// One is being made from the log, on another thread.
     is_replaying: bool,
@@ -35,6 +39,7 @@ impl Snapshots {
         Snapshots {
             epoch,
             entries,
+            live_bytes: 0,
             tidy_at: Some(now + TIDY_GAP),
             is_replaying: false,
             worth_bytes: usize::MAX,
@@ -53,9 +58,24 @@ impl Snapshots {
     }
 
     pub fn handle_flushed(&mut self, cx: &mut Context, shard: ShardId, tables: &Tables) {
-        if cx.copies.wants_snapshot(shard) {
+        if cx.copies.wants_snapshot(shard) && !self.is_replaying && !self.would_free_little(cx, shard, tables) {
             self.take(cx, shard, tables, usize::MAX);
         }
+    }
+
+    /// So it is with a long log of values that are all still held. Making a snapshot takes twice their room again.
+    fn would_free_little(&mut self, cx: &Context, shard: ShardId, tables: &Tables) -> bool {
+        let short_bytes = cx.copies.limits().snapshot_after_bytes;
+        let Some(bytes) = cx.copies.bytes_if_large(shard).filter(|bytes| bytes / LONG_LOG_RATIO > short_bytes) else {
+            return false;
+        };
+        if bytes >= 2 * self.live_bytes {
+            self.live_bytes = codec::size_within(tables, short_bytes).unwrap_or(0);
+            self.entries = tables.entry_count();
+            // Or else it would be measured again at once.
+            self.live_bytes *= usize::from(2 * bytes < 3 * self.live_bytes);
+        }
+        bytes < 2 * self.live_bytes
     }
 
     pub fn handle_made(&mut self, cx: &mut Context, shard: ShardId, epoch: Epoch, at: Position, tables: Bytes) {
@@ -101,7 +121,7 @@ impl Snapshots {
         if self.is_replaying {
             return;
         }
-        (self.entries, self.worth_bytes) = (tables.entry_count(), worth_bytes);
+        (self.entries, self.worth_bytes, self.live_bytes) = (tables.entry_count(), worth_bytes, 0);
         let max_bytes = cx.copies.limits().snapshot_after_bytes;
         let may_fit = self.entries * LEAST_ENTRY_BYTES <= max_bytes;
         if let Some(bytes) = may_fit.then(|| codec::encode_within(tables, max_bytes)).flatten() {
