@@ -382,6 +382,10 @@ class Restore:
 class Checkpoint:
     """An order to call `Session.checkpoint`."""
 
+    @staticmethod
+    def args_bytes() -> int:
+        """Of the arguments that this process has been given so far, as far as they are in the log itself."""
+
     @property
     def is_pressing(self) -> bool:
         """Whether the history is heavy, or keeps an actor alive to which this process has no handle."""

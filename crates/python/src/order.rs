@@ -1,7 +1,7 @@
 //! What a worker is told to do.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
@@ -13,9 +13,13 @@ use upwell_protocol::{Kind, Spec, session};
 use crate::text::{Amounts, amounts_of};
 use crate::{host::OrRaise, payload, refs::id_bytes};
 
+/// Of the arguments that this process has been given, as far as they are in the log itself.
+static ARGS_BYTES: AtomicU64 = AtomicU64::new(0);
+
 pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> PyResult<Bound<'py, PyAny>> {
     match order {
         Order::Run(mut run, values) => {
+            ARGS_BYTES.fetch_add(run.spec.args.len() as u64, Relaxed);
             let Inputs { code, args, values } = Inputs::sort(Arc::make_mut(&mut run.spec), values).or_raise()?;
             let unopened = Mutex::new(Some((args, values)));
             let (finished, replaying) = (run.finished.into(), run.replaying.into());
@@ -200,6 +204,14 @@ pub struct Checkpoint {
     is_leaving: bool,
     #[pyo3(get)]
     is_tied: bool,
+}
+
+#[pymethods]
+impl Checkpoint {
+    #[staticmethod]
+    fn args_bytes() -> u64 {
+        ARGS_BYTES.load(Relaxed)
+    }
 }
 
 #[pyclass(frozen, get_all, module = "upwell._native")]

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from upwell._native import Checkpoint
 from upwell._worker.inputs import clocks
 from upwell._worker.snapshots.memory import own_bytes
 
@@ -23,6 +24,8 @@ _INSTALMENTS = 40
 _FIRST_RATIO = 8
 """The first is put off until the work has cost this many times as much."""
 _WHOLE_COST_S_PER_BYTE = 2e-9
+_LEAST_ARGS_BYTES, _ARGS_COST_S_PER_BYTE = 64 << 20, 20e-9
+"""Every copy of the shard keeps the calls' arguments until the next one. So many call for it, if they cost more."""
 _RETRY_WORK_S = 5.0
 _MAX_DOUBLINGS = 6
 _LEAST_TICK_S, _TICK_SHARE, _MAX_TICK_S = 0.0001, 0.2, 0.1
@@ -59,18 +62,21 @@ class Pace:
         self._interval_s: float | None = None
         self._owed_s = 0.0
         self._queued_before_s: float | None = None
+        self._args_bytes = Checkpoint.args_bytes()
         self.failures = 0
         """In a row."""
 
     def restart(self) -> None:
         """A replay would now begin here."""
         self._cpu_s, self._at_s, self._queued_before_s = time.process_time(), time.monotonic(), None
-        self._slept_s = clocks.slept_s
+        self._slept_s, self._args_bytes = clocks.slept_s, Checkpoint.args_bytes()
 
     def is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool = False) -> bool:
         waited_s = time.monotonic() - self._at_s
         if (chosen_s := chosen_interval_s()) is not None:
             return waited_s >= chosen_s
+        if is_pressing and self._do_arguments_cost_more():
+            return True
         idle_s = waited_s if is_pressing else waited_s / _IDLE_DISCOUNT if has_history else 0
         slept_s = clocks.slept_s - self._slept_s if has_history else 0
         work_s = max(time.process_time() - self._cpu_s + slept_s, idle_s)
@@ -89,6 +95,11 @@ class Pace:
         self._owed_s -= instalment_s
         self._interval_s = (instalment_s + (0 if is_whole else cost_s)) / _SHARE
         self.failures = 0
+
+    def _do_arguments_cost_more(self) -> bool:
+        size_bytes = Checkpoint.args_bytes() - self._args_bytes
+        cost_s = _WHOLE_COST_S_PER_BYTE * own_bytes() if self._interval_s is None else self._interval_s * _SHARE
+        return size_bytes >= _LEAST_ARGS_BYTES and size_bytes * _ARGS_COST_S_PER_BYTE >= cost_s
 
     def note_failure(self) -> None:
         self._interval_s = _RETRY_WORK_S * 2 ** min(self.failures, _MAX_DOUBLINGS)

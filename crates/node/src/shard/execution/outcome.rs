@@ -25,8 +25,12 @@ pub(super) fn record(cx: &mut Context, ledger: &mut Ledger, mut replay: Replay, 
     }
     if let Some(host) = &mut replay.host {
         host.vitals.note_step(cx, job, finish.took_us, is_new);
-        let effort =
-            Effort { took, work: Duration::from_micros(finish.work_us.into()), holds_objects: step.holds_any() };
+        let effort = Effort {
+            took,
+            work: Duration::from_micros(finish.work_us.into()),
+            holds_objects: step.holds_any(),
+            args_bytes: step.spec.args.len() as u64,
+        };
         host.handle_finished(cx.now, id, effort, finish.checkpoint.as_ref().filter(|_| is_new));
     }
     // A step that was interrupted has not had the chance to repeat itself.

@@ -26,6 +26,8 @@ const MAX_STEPS: u64 = 20_000;
 const MAX_STEPS_IN_SHARD: u64 = 100_000;
 /// ...but calls as few as this are not worth a checkpoint, however many actors there are.
 const MIN_STEPS: u64 = 1000;
+/// Every copy of the shard keeps its calls' arguments. So many are worth a checkpoint at once, unless that is larger.
+const MAX_ARGS_BYTES: u64 = 64 << 20;
 
 /// The most urgent is first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +46,8 @@ pub(crate) struct Effort {
     pub work: Duration,
     /// The log keeps objects alive for their sake, of any size.
     pub holds_objects: bool,
+    /// Of the arguments that are in the log itself.
+    pub args_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -108,11 +112,12 @@ impl Schedule {
     pub fn note_step(&mut self, now: Time, step: Effort) {
         // Calls that overlap are replayed side by side.
         let longest = (now - self.since).max(step.took);
-        let Effort { took, work, holds_objects } = self.uncovered;
+        let Effort { took, work, holds_objects, args_bytes } = self.uncovered;
         self.uncovered = Effort {
             took: (took + step.took).min(longest),
             work: (work + step.work).min(longest),
             holds_objects: holds_objects || step.holds_objects,
+            args_bytes: args_bytes + step.args_bytes,
         };
         if self.replay_time() >= LONGEST_REPLAY {
             self.overdue_since.get_or_insert(now);
@@ -165,6 +170,7 @@ impl Schedule {
             Urgency::Overdue if self.overdue_since.is_some() => (pause + copying) * OVERDUE_RATIO,
             Urgency::Overdue if steps >= max_steps => (pause + copying) * WORTHWHILE_RATIO,
             Urgency::Overdue => return None,
+            Urgency::Wanted if self.uncovered.args_bytes >= MAX_ARGS_BYTES.max(blob_bytes) => Duration::ZERO,
             Urgency::Wanted => {
                 let unearned = (copying * WORTHWHILE_RATIO).saturating_sub(self.uncovered.work);
                 let idling = if self.uncovered.holds_objects { Duration::ZERO } else { unearned * IDLE_DISCOUNT };
@@ -189,7 +195,7 @@ mod tests {
         schedule.set_crowding(crowding);
         schedule.may_take_image = false;
         schedule.note_checkpoint(Time(0), Cost { pause: Duration::ZERO, blob_bytes: 10 << 20 });
-        let step = Effort { took: 10 * SECOND, work: Duration::from_millis(work_ms), holds_objects };
+        let step = Effort { took: 10 * SECOND, work: Duration::from_millis(work_ms), holds_objects, args_bytes: 0 };
         schedule.note_step(Time(0) + 10 * SECOND, step);
         schedule
     }
@@ -213,6 +219,17 @@ mod tests {
     }
 
     #[test]
+    fn arguments_that_outweigh_a_checkpoint_are_not_kept_for_its_pause() {
+        let mut schedule = Schedule::new(Time(0), 0);
+        schedule.note_checkpoint(Time(0), Cost { pause: 2 * SECOND, blob_bytes: 300 << 20 });
+        let wanted = [200, 100].map(|megabytes| {
+            schedule.note_step(Time(0) + SECOND, Effort { args_bytes: megabytes << 20, ..Effort::default() });
+            is_due(&schedule, Urgency::Wanted)
+        });
+        assert_eq!(wanted, [false, true]);
+    }
+
+    #[test]
     fn an_image_is_never_overdue() {
         let mut schedule = after(10_000, false, Crowding::default());
         assert!(is_due(&schedule, Urgency::Overdue));
@@ -229,7 +246,7 @@ mod tests {
     #[test]
     fn calls_that_overlap_count_for_no_more_than_the_time_that_has_passed() {
         let mut schedule = Schedule::new(Time(0), 0);
-        let step = Effort { took: SECOND, work: SECOND, holds_objects: false };
+        let step = Effort { took: SECOND, work: SECOND, ..Effort::default() };
         (0..100).for_each(|_| schedule.note_step(Time(0) + SECOND, step));
         assert_eq!(schedule.replay_time(), SECOND);
     }
