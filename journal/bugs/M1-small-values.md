@@ -8,4 +8,6 @@ on machines of 1 GB.
 **Cause.** A value of up to `INLINE_LIMIT_BYTES` lives in the tables and the log, and so on the heap of every copy. The quota
 refuses only for disk. A copy that takes the shard over needs as much, and dies next.
 
-**Still open.** `tests/bugs/limits/small_values_kill_the_cluster.py` shows it. No fix has been tried.
+**Fix.** The heap has [a budget, and a swap file beyond it](../memory-budget.md).
+
+**Test.** `tests/bugs/limits/small_values_kill_the_cluster.py`. With 1,100 MB put, each node had under 200 MB of its own.

@@ -8,4 +8,7 @@ frame a call.
 **Cause.** Those calls stay on the heap of every copy. The schedule rests for fifty times an image's cost, and the history's bytes
 do not shorten that.
 
-**Still open.** `tests/bugs/limits/small_calls_kill_the_cluster.py` shows it. No fix has been tried.
+**Fix.** The heap has [a budget](../memory-budget.md). That alone kept the nodes alive, but the program had not ended after two minutes, since the history was still a gigabyte long.
+So the arguments now count: from 64 MB of them, a checkpoint is due as soon as it costs less than keeping them does.
+
+**Test.** `tests/bugs/limits/small_calls_kill_the_cluster.py`.

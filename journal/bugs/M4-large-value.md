@@ -6,4 +6,8 @@
 
 **Cause.** A copy takes room for the whole blob before it writes any, and the store falls back on private memory without limit.
 
-**Still open.** `tests/bugs/limits/large_value_kills_small_machines.py` shows it. No fix has been tried.
+**Fix.** Private memory is now part of the heap, so it counts against [its budget](../memory-budget.md), and such a blob arrives in the swap file. It is let go once it has been persisted.
+
+**Test.** `tests/bugs/limits/large_value_kills_small_machines.py`.
+
+**Cost.** A blob that is larger than the free memory is written twice.

@@ -6,4 +6,6 @@
 
 **Cause.** When all is pinned, the store sorts every value for each allocation.
 
-**Still open.** `tests/bugs/limits/get_beyond_the_store_is_quadratic.py` shows it. No fix has been tried.
+**Fix.** Only what could be evicted is sorted. If that was little, the next search is put off by a microsecond for each value that was looked at in vain, and reads settle for private memory meanwhile.
+
+**Test.** `tests/bugs/limits/get_beyond_the_store_is_quadratic.py`. The node worked for 1.7 s, against 4.5 s for the same values in parts (*measured* once, on a busy machine).

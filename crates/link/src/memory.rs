@@ -78,7 +78,8 @@ fn number(file: &Path) -> Option<u64> {
     fs::read_to_string(file).ok()?.trim().parse().ok()
 }
 
-fn field(text: &str, name: &str) -> Option<u64> {
+/// The number after this word, in one of the kernel's files.
+pub fn field(text: &str, name: &str) -> Option<u64> {
     text.split_whitespace().skip_while(|word| *word != name).nth(1)?.parse().ok()
 }
 

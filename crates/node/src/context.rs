@@ -14,7 +14,7 @@ use crate::blobs::Blobs;
 use crate::bypasses::Bypasses;
 use crate::chronicle::Chronicle;
 use crate::disks::Disks;
-use crate::{Hook, Output};
+use crate::{Hook, MemoryPressure, Output};
 
 /// The parts of a node that all its shards share.
 pub(crate) struct Commons {
@@ -26,13 +26,13 @@ pub(crate) struct Commons {
     pub outbox: Outbox,
     pub chronicle: Chronicle,
     pub replays_go_first: bool,
-    pub is_memory_short: bool,
+    pub memory_pressure: MemoryPressure,
     pub hook: Option<Hook>,
 }
 
 impl Commons {
     pub fn lend(&mut self, now: Time) -> Option<Context<'_>> {
-        let Commons { view, copies, blobs, disks, outbox, chronicle, hook, replays_go_first, is_memory_short } = self;
+        let Commons { view, copies, blobs, disks, outbox, chronicle, hook, replays_go_first, memory_pressure } = self;
         Some(Context {
             now,
             view: view.as_deref()?,
@@ -43,7 +43,7 @@ impl Commons {
             chronicle,
             hook,
             replays_go_first: *replays_go_first,
-            is_memory_short: *is_memory_short,
+            memory_pressure: *memory_pressure,
         })
     }
 
@@ -61,7 +61,7 @@ pub(crate) struct Context<'a> {
     pub outbox: &'a mut Outbox,
     pub chronicle: &'a mut Chronicle,
     pub replays_go_first: bool,
-    is_memory_short: bool,
+    memory_pressure: MemoryPressure,
     pub hook: &'a Option<Hook>,
 }
 
@@ -72,7 +72,16 @@ impl Context<'_> {
 
     /// How many unfinished submissions a shard may have just now.
     pub fn longest_backlog(&self) -> u64 {
-        if self.is_memory_short { self.copies.limits().backlog } else { u64::MAX }
+        self.backlog_under(MemoryPressure::Exhausted)
+    }
+
+    /// How many it may have before their callers are slowed.
+    pub fn unhindered_backlog(&self) -> u64 {
+        self.backlog_under(MemoryPressure::Swapping)
+    }
+
+    fn backlog_under(&self, pressure: MemoryPressure) -> u64 {
+        if self.memory_pressure >= pressure { self.copies.limits().backlog } else { u64::MAX }
     }
 
     /// Does nothing if the node is dead.

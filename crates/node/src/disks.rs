@@ -23,6 +23,8 @@ pub(crate) struct Disks {
     /// The least room for data that any of those has.
     least_room_bytes: Option<i128>,
     report_at: Option<Time>,
+    /// Of this node's heap. It takes about as much again to make a snapshot, or to take a shard over.
+    swapped_bytes: u64,
     /// Since when the view has said that this node's disk is full.
     full_since: Option<Time>,
 }
@@ -32,7 +34,9 @@ impl Disks {
         self.known.get(&node).map(|(_, space)| *space)
     }
 
+    /// Its `rewrite_bytes` are only those of the swap file.
     pub fn handle_measured(&mut self, now: Time, me: Peer, space: DiskSpace) {
+        self.swapped_bytes = space.rewrite_bytes;
         self.handle_report(me, space);
         self.report_at = Some(now);
     }
@@ -74,7 +78,7 @@ impl Disks {
     /// Returns what the view should say of this node's disk, if it says something else.
     pub fn poll(&mut self, now: Time, view: &View, copies: &Copies, out: &mut Outbox) -> Option<Room> {
         let space = self.report_at.filter(|at| *at <= now).and_then(|_| self.of(out.me.node))?;
-        let space = DiskSpace { rewrite_bytes: copies.rewrite_bytes(), ..space };
+        let space = DiskSpace { rewrite_bytes: copies.rewrite_bytes() + self.swapped_bytes, ..space };
         let said = view.members.get(&out.me.node).map(|member| member.health.room).unwrap_or_default();
         let matters = space.room_bytes(Need::Log) <= 0 || said != Room::Enough;
         self.report_at = Some(now + if matters { FULL_REPORT_REFRESH } else { REPORT_REFRESH });

@@ -46,8 +46,8 @@ pub enum Input {
     Replayed(Replayed),
     /// At the start, and whenever it differs from what the node was last told. Until then, the disk has no limit.
     DiskSpace(DiskSpace),
-    /// Whenever it changes. While it is, no backlog may grow beyond [`Limits::backlog`].
-    MemoryIsShort(bool),
+    /// Whenever it changes.
+    MemoryPressure(MemoryPressure),
     /// Some file of the log no longer has what was written to it.
     LogDamaged,
 
@@ -188,4 +188,15 @@ pub struct LastResult {
     pub finish: Finish,
     /// Otherwise it has crashed, and this counts only if the step is not to be tried again.
     pub has_exited: bool,
+}
+
+/// What the node's memory means for those who add to a backlog that is longer than [`Limits::backlog`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MemoryPressure {
+    #[default]
+    None,
+    /// Some of its heap is only on disk. They are slowed.
+    Swapping,
+    /// It could not grow as it may have to, in memory or on disk. They are stopped.
+    Exhausted,
 }

@@ -69,7 +69,7 @@ impl Node {
             attestations: Attestations::default(),
             saves: SaveMonitor::default(),
             commons: Commons {
-                is_memory_short: false,
+                memory_pressure: Default::default(),
                 view: None,
                 copies: copies.heir_of(watermarks.lives()),
                 blobs: Blobs::new(me, &disk.blobs),
@@ -114,7 +114,7 @@ impl Node {
                 copies.handle_space(now, space);
                 disks.handle_measured(now, outbox.me, DiskSpace { rewrite_bytes: copies.rewrite_bytes(), ..space });
             }
-            Input::MemoryIsShort(is_short) => self.commons.is_memory_short = is_short,
+            Input::MemoryPressure(pressure) => self.commons.memory_pressure = pressure,
             Input::LogDamaged => self.commons.copies.handle_log_damaged(now),
             Input::Replayed(replayed) => self.shards.handle_replayed(now, &mut self.commons, replayed),
 

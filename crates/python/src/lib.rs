@@ -32,7 +32,8 @@ use pyo3::prelude::*;
 
 // A task costs dozens of small allocations, on which the system's allocator spent a seventh of the time.
 #[global_allocator]
-static ALLOCATOR: upwell_snapshot::Allocator<mimalloc::MiMalloc> = upwell_snapshot::Allocator(mimalloc::MiMalloc);
+static ALLOCATOR: upwell_snapshot::Allocator<upwell_runtime::Allocator> =
+    upwell_snapshot::Allocator(upwell_runtime::Allocator);
 
 // The open session is found through a global that only the interpreter's lock keeps a fork away from.
 #[pymodule(gil_used = true)]

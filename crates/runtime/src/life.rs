@@ -23,9 +23,10 @@ use crate::disk::{LogScrubber, VolumeWriter, WatermarkFile};
 use crate::host::Host;
 use crate::log::EventLog;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
+use crate::memory::{Gauge, HeapTrimmer};
 use crate::net::{Door, IoThreads, Parcel, Peers, Receivers, Senders, Source, Voucher};
 use crate::os::threads::{self, Priority};
-use crate::os::{self, clock, clock::Alarm, heap::HeapTrimmer, signals};
+use crate::os::{self, clock, clock::Alarm, signals};
 use crate::sessions::{Acceptor, Sessions, Template, crowding};
 use crate::{Error, tokens};
 
@@ -99,7 +100,7 @@ pub struct Life<C> {
     poll: Poll,
     alarm: Alarm,
     heap: HeapTrimmer,
-    memory: os::memory::Gauge,
+    memory: Gauge,
     event_log: EventLog,
     spinner: Spinner,
     mailbox: Mailbox,
@@ -128,6 +129,7 @@ impl<C: Core> Life<C> {
         let mut template = Template::new(options.worker_command.clone(), variables, mailbox.clone());
         template.poll(clock::now());
 
+        let gauge = Gauge::start(folder.as_ref().map(|folder| &*folder.path))?;
         let mut blobs = Blobs::open(folder.as_ref(), options.store_bytes, mailbox.clone())?;
         // Between two lives of one process the disk has had no time to rot, and a fenced node should be back soon.
         if !mem::replace(has_lived, true) {
@@ -181,7 +183,7 @@ impl<C: Core> Life<C> {
             partials,
             alarm: Alarm::new(registry, tokens::ALARM)?,
             heap: HeapTrimmer::default(),
-            memory: os::memory::Gauge::new(volumes.is_some()),
+            memory: gauge,
             event_log: EventLog::default(),
             spinner: Spinner::new(SPIN_WINDOW),
             blobs,
@@ -323,7 +325,10 @@ impl<C: Core> Life<C> {
                 Event::TemplateEnded(how) => self.sessions.template.ended(now, &how),
             }
         }
-        self.memory.poll(now).into_iter().for_each(|is_short| self.inbox.push(Input::MemoryIsShort(is_short)));
+        self.memory
+            .poll(now, &self.blobs)
+            .into_iter()
+            .for_each(|pressure| self.inbox.push(Input::MemoryPressure(pressure)));
         self.peers.receive(now, &mut self.inbox);
         self.sessions.receive(now, &self.blobs, &mut self.inbox);
         Ok(())

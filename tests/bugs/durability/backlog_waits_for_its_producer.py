@@ -1,5 +1,4 @@
-# Bug U7: open.
-# Symptom: ", expected 60000"
+# Bug U7: fixed.
 """A driver queues more calls than the node's memory allows for, behind one that waits for what it will do next. Its
 `remote()` waits for ever. Every call should be answered."""
 

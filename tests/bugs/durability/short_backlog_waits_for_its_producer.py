@@ -1,5 +1,4 @@
-# Bug U7: open, now and then.
-# Symptom: ", expected 20000"
+# Bug U7: fixed.
 """As `backlog_waits_for_its_producer.py`, with a third of the calls, which is just about the node's limit. In some
 runs its `remote()` waits for ever. Every call should be answered."""
 

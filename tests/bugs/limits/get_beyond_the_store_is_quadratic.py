@@ -1,5 +1,4 @@
-# Bug M7: open.
-# Symptom: "for the same values in parts"
+# Bug M7: fixed.
 # It takes a minute or so.
 """One `get` reads 20,000 arrays of 40 kB, which is more than the store of 300 MB holds. For each one beyond that,
 the node sorts all of its values in search of one to evict, and the `get` takes minutes. The control reads them a

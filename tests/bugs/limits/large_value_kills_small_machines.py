@@ -1,5 +1,4 @@
-# Bug M4: open.
-# Symptom: "put and read: "
+# Bug M4: fixed.
 # It needs cgroup v1.
 # It takes a minute or so.
 """A script on a machine of 4 GB puts 700 MB, which only it reads. The three other machines have 500 MB. A copy must

@@ -1,5 +1,5 @@
-# Bug M2: open.
-# Symptom: "dead nodes: ["
+# Bug M2: open, now and then.
+# Symptom: "got 'no answer in 120 s'"
 # It needs cgroup v1.
 # It takes a minute or so.
 """A replay buffer of a fixed 300 MB, on four machines of 1.5 GB, is sent one frame of 28 kB in each call. The calls

@@ -1,5 +1,4 @@
-# Bug M1: open.
-# Symptom: "dead nodes: ["
+# Bug M1: fixed.
 # It needs cgroup v1.
 # It takes a minute or so.
 """A script puts 1.1 GB of frames of 28 kB, on four machines of 1 GB. Values of up to 32 kB stay in the node's heap,

@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Mutex};
 use std::{io, slice, thread, time::Duration};
 
-use memmap2::{MmapMut, MmapOptions, MmapRaw};
+use memmap2::{MmapOptions, MmapRaw};
 use offset_allocator::{Allocation, Allocator, ext::min_allocator_size};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, ftruncate, memfd_create};
 use upwell_link::bequest::is_bequeathed;
@@ -55,6 +55,15 @@ impl Arena {
         let extent = Extent { arena: self.clone(), allocation, size_bytes: size_bytes as usize };
         self.pages.lock().unwrap().occupy(extent.span());
         Some(Buffer::Shared(extent))
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        self.pages.lock().unwrap().resident_bytes()
+    }
+
+    /// What is resident, and no blob's.
+    pub fn spare_bytes(&self) -> u64 {
+        self.pages.lock().unwrap().spare_bytes()
     }
 
     pub fn has_spare_pages(&self) -> bool {
@@ -140,13 +149,14 @@ impl Drop for Extent {
 /// Memory for one blob's bytes. Whoever has an `Arc` of one pins it.
 pub enum Buffer {
     Shared(Extent),
-    /// For when the arena has no room. Clients get copies.
-    Private(MmapMut),
+    /// For when the arena has no room. It counts against the heap's budget, and clients get copies.
+    Private(Box<[u8]>),
 }
 
 impl Buffer {
     pub fn private(size_bytes: u64) -> io::Result<Self> {
-        MmapMut::map_anon(size_bytes as usize).map(Buffer::Private)
+        let bytes = bytemuck::try_zeroed_slice_box(size_bytes as usize);
+        bytes.map(Buffer::Private).map_err(|()| io::ErrorKind::OutOfMemory.into())
     }
 
     /// Where clients find it in the shared memory.
@@ -162,7 +172,7 @@ impl Buffer {
             // SAFETY: the extent lies within the mapping, which it keeps alive and which cannot shrink. No other
             // extent overlaps it, and a client writes to it only before saying that it is written.
             Buffer::Shared(extent) => unsafe { slice::from_raw_parts(extent.start(), extent.size_bytes) },
-            Buffer::Private(map) => map,
+            Buffer::Private(bytes) => bytes,
         }
     }
 
@@ -170,7 +180,7 @@ impl Buffer {
         match self {
             // SAFETY: as above, and an extent that the node fills has not been shown to any client.
             Buffer::Shared(extent) => unsafe { slice::from_raw_parts_mut(extent.start(), extent.size_bytes) },
-            Buffer::Private(map) => map,
+            Buffer::Private(bytes) => bytes,
         }
     }
 }

@@ -11,6 +11,7 @@ mod space;
 mod store;
 
 use std::collections::hash_map::Entry;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{env, io, sync::Arc};
 
 pub use arena::Buffer;
@@ -21,6 +22,7 @@ use scrub::Rounds;
 use shelf::Shelf;
 pub use shelf::{BlobFile, Manner};
 use space::Space;
+pub use space::reserve_bytes;
 pub use store::{Content, Store};
 use tracing::warn;
 use upwell_node::Input;
@@ -29,6 +31,7 @@ use upwell_protocol::{BlobId, DiskSpace, Duration, Map, SessionId, Time, earlies
 use crate::Error;
 use crate::disk::{At, Folder, pulse::Pulse};
 use crate::mailbox::{Event, Inbox, Mailbox, News};
+use crate::memory::{is_swapped, swapped_bytes};
 use crate::os::threads::{ChoreThread, Chores, Priority};
 
 /// Shared memory and spare files that have gone unused for between one and two of these are given back.
@@ -138,15 +141,22 @@ impl Blobs {
     /// The first bytes to be stored under an ID are the ones that stay.
     pub fn insert(&mut self, blob: BlobId, content: Arc<Content>) {
         let Entry::Vacant(entry) = self.table.entry(blob) else { return };
-        if content.is_private() {
-            let (store, content) = (self.store.clone(), Arc::downgrade(&content));
-            self.mover.chores.add(move || {
-                if let Some(content) = content.upgrade() {
-                    store.spill(&content);
-                }
-            });
+        entry.insert(Stored { content: content.clone(), file: FileState::None });
+        if content.private_bytes().is_some_and(|bytes| !is_swapped(bytes)) {
+            self.spill(&content);
         }
-        entry.insert(Stored { content, file: FileState::None });
+    }
+
+    fn spill(&self, content: &Arc<Content>) {
+        let content = Arc::downgrade(content);
+        self.aside(move |store, _| content.upgrade().iter().for_each(|content| store.spill(content)));
+    }
+
+    /// Has so much shared memory given back in the background, as far as nobody is reading it.
+    pub fn shrink_by(&self, size_bytes: u64) {
+        if self.store.surplus_bytes.swap(size_bytes, Relaxed) == 0 && size_bytes > 0 {
+            self.aside(|store, _| store.shrink());
+        }
     }
 
     pub fn remove(&mut self, blob: BlobId) {
@@ -184,6 +194,9 @@ impl Blobs {
         let disk = Arc::new(OnDisk::Persisted(file));
         content.found_on(disk.clone());
         stored.file = FileState::Written(disk);
+        if content.private_bytes().is_some() {
+            self.spill(content);
+        }
         true
     }
 
@@ -237,7 +250,7 @@ impl Blobs {
             *reported = Some(space);
             let sizes = self.table.values().map(|stored| stored.content.size_bytes);
             let blob_bytes = if space.is_full() { sizes.sum() } else { 0 };
-            inbox.push(Input::DiskSpace(DiskSpace { blob_bytes, ..space }));
+            inbox.push(Input::DiskSpace(DiskSpace { blob_bytes, rewrite_bytes: swapped_bytes(), ..space }));
         }
         if shelf.space.is_tight() && shelf.has_spares() {
             let shelf = shelf.clone();

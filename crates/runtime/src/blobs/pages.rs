@@ -43,6 +43,14 @@ impl Pages {
         }
     }
 
+    pub fn resident_bytes(&self) -> u64 {
+        self.stretches.len() as u64 * STRETCH_BYTES
+    }
+
+    pub fn spare_bytes(&self) -> u64 {
+        self.spare as u64 * STRETCH_BYTES
+    }
+
     pub fn has_spare(&self) -> bool {
         self.spare > 0
     }

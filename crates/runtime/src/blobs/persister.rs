@@ -101,7 +101,7 @@ fn persist_group(
             waiting.push(order);
             continue;
         }
-        let Some(buffer) = store.load(&content) else { continue };
+        let Some(buffer) = store.load_for_copy(&content) else { continue };
         let manner = if content.priority() == Priority::Urgent { order.manner } else { Manner::Gentle };
         let Some(draft) = pulse.during(|| shelf.draft(order.blob, buffer.bytes(), manner))? else {
             waiting.push(order);

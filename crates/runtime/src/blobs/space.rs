@@ -22,6 +22,10 @@ const STEPS_PER_RESERVE: u64 = 64;
 /// With less room for data than this, the files of removed blobs are not kept as spares.
 const TIGHT_BYTES: i128 = 1 << 30;
 
+pub fn reserve_bytes(total_bytes: u64) -> u64 {
+    (total_bytes / RESERVE_RATIO).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
+}
+
 pub struct Space {
     folder: PathBuf,
     disk: u64,
@@ -40,7 +44,7 @@ impl Space {
     pub fn measure(&self) -> Option<DiskSpace> {
         let status = statvfs(&self.folder).ok().filter(|status| status.f_blocks > 0)?;
         let [total_bytes, free_bytes] = [status.f_blocks, status.f_bavail].map(|it| it.saturating_mul(status.f_frsize));
-        let reserve_bytes = (total_bytes / RESERVE_RATIO).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
+        let reserve_bytes = reserve_bytes(total_bytes);
         let has_few_inodes = status.f_files > 0 && status.f_favail < FEW_INODES;
         let inode_bytes = if has_few_inodes { status.f_favail * reserve_bytes / RESERVE_INODES } else { u64::MAX };
         let (free_bytes, queued_bytes) = (free_bytes.min(inode_bytes), self.queued_bytes.load(Relaxed));

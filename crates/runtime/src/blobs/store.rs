@@ -9,16 +9,20 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
 use tracing::warn;
-use upwell_protocol::Map;
+use upwell_protocol::{Duration, Map, Time};
 
 use super::arena::{Arena, Buffer};
 use super::files::{OnDisk, SpillFiles, is_damage};
 use crate::log::Throttle;
 use crate::mailbox::{Event, Mailbox, News};
-use crate::os::threads::Priority;
+use crate::memory;
+use crate::os::{clock, threads::Priority};
 
 /// Larger blobs are persisted by a thread of their own, so that they never delay the small ones.
 const SMALL_LIMIT_BYTES: u64 = 2 << 20;
+/// One eviction is worth looking at so many contents. For each further one the evictor rests, ten times what it cost.
+const CONTENTS_PER_EVICTION: usize = 256;
+const REST_PER_CONTENT: Duration = Duration::from_micros(1);
 
 type Contents = Mutex<Map<u64, Weak<Content>>>;
 
@@ -28,6 +32,8 @@ pub struct Store {
     /// Numbers each content and each use of one.
     clock: AtomicU64,
     evictor: Mutex<Evictor>,
+    /// What [`Store::shrink`] is to give back.
+    pub surplus_bytes: AtomicU64,
     closed: AtomicBool,
     mailbox: Mailbox,
 }
@@ -53,6 +59,8 @@ struct Evictor {
     files: SpillFiles,
     /// The least recently used is last. Sorting is paid for once for many evictions.
     candidates: Vec<(u64, Weak<Content>)>,
+    /// Few were not pinned at the last sorting, so another is not worth its cost before this.
+    sort_at: Time,
     complaints: Throttle,
 }
 
@@ -62,7 +70,13 @@ impl Store {
             arena: Arena::new(size_bytes)?,
             contents: Arc::default(),
             clock: AtomicU64::default(),
-            evictor: Mutex::new(Evictor { files, candidates: Vec::new(), complaints: Throttle::default() }),
+            evictor: Mutex::new(Evictor {
+                files,
+                candidates: Vec::new(),
+                sort_at: Time::default(),
+                complaints: Throttle::default(),
+            }),
+            surplus_bytes: AtomicU64::default(),
             closed: AtomicBool::default(),
             mailbox,
         })
@@ -103,6 +117,15 @@ impl Store {
 
     /// Blocks to read the bytes back if need be. With `None`, the event loop has been told what went wrong.
     pub fn load(&self, content: &Arc<Content>) -> Option<Arc<Buffer>> {
+        self.load_into(content, Self::any_room)
+    }
+
+    /// The same, when the bytes are only to be sent or written.
+    pub fn load_for_copy(&self, content: &Arc<Content>) -> Option<Arc<Buffer>> {
+        self.load_into(content, Self::room_for_copy)
+    }
+
+    fn load_into(&self, content: &Arc<Content>, room: fn(&Self, u64) -> io::Result<Buffer>) -> Option<Arc<Buffer>> {
         let mut loaded = content.loading.lock().unwrap();
         if let Some(buffer) = self.resident(content).or_else(|| loaded.upgrade()) {
             return Some(buffer);
@@ -111,7 +134,7 @@ impl Store {
             return None;
         }
         let disk = content.places.lock().unwrap().disk.clone().expect("what is not in memory is on disk");
-        match disk.read(|size_bytes| self.any_room(size_bytes)).map(Arc::new) {
+        match disk.read(|size_bytes| room(self, size_bytes)).map(Arc::new) {
             Ok(buffer) => {
                 if buffer.offset().is_some() {
                     content.places.lock().unwrap().memory = Some(buffer.clone());
@@ -138,11 +161,23 @@ impl Store {
             return Some(buffer);
         }
         self.arena.reclaim();
+        self.evict_until(|| self.arena.allocate(size_bytes))
+    }
+
+    /// Blocks.
+    pub fn shrink(&self) {
+        let surplus_bytes = self.surplus_bytes.swap(0, Relaxed);
+        self.evict_until(|| (self.arena.spare_bytes() >= surplus_bytes).then_some(()));
+        // The first round only marks them.
+        (0..2).for_each(|_| self.arena.trim(|| !self.is_closed()));
+    }
+
+    fn evict_until<T>(&self, goal: impl Fn() -> Option<T>) -> Option<T> {
         let mut evictor = self.evictor.lock().unwrap();
         let mut sorted = false;
         while !self.is_closed() {
-            if let Some(buffer) = self.arena.allocate(size_bytes) {
-                return Some(buffer);
+            if let Some(reached) = goal() {
+                return Some(reached);
             }
             match evictor.candidates.pop() {
                 Some((last_used, content)) => {
@@ -150,8 +185,12 @@ impl Store {
                         evictor.evict(&content)?;
                     }
                 }
-                None if sorted => break,
-                None => (evictor.candidates, sorted) = (self.by_last_use(), true),
+                None if sorted || clock::now() < evictor.sort_at => break,
+                None => {
+                    let all = self.contents.lock().unwrap().values().cloned().collect();
+                    evictor.sort(all);
+                    sorted = true;
+                }
             }
         }
         None
@@ -169,12 +208,10 @@ impl Store {
         }
     }
 
-    fn by_last_use(&self) -> Vec<(u64, Weak<Content>)> {
-        let all: Vec<_> = self.contents.lock().unwrap().values().cloned().collect();
-        let stamp = |weak: Weak<Content>| Some((weak.upgrade()?.last_used.load(Relaxed), weak));
-        let mut stamped: Vec<_> = all.into_iter().filter_map(stamp).collect();
-        stamped.sort_unstable_by_key(|(last_used, _)| Reverse(*last_used));
-        stamped
+    /// The same, for a blob that no client here may ever read. So it leaves the workers their memory.
+    pub fn room_for_copy(&self, size_bytes: u64) -> io::Result<Buffer> {
+        let is_affordable = size_bytes <= SMALL_LIMIT_BYTES || memory::can_spare(size_bytes);
+        if is_affordable { self.any_room(size_bytes) } else { Buffer::private(size_bytes) }
     }
 
     /// The node's life is over, but its drivers may still be reading their loans. So no room is used again.
@@ -187,13 +224,31 @@ impl Store {
     }
 }
 
+impl Places {
+    /// A private buffer is let go even if pinned, since nobody will share it.
+    fn evictable(&self) -> Option<&Arc<Buffer>> {
+        self.memory.as_ref().filter(|buffer| Arc::strong_count(buffer) == 1 || buffer.offset().is_none())
+    }
+}
+
 impl Evictor {
-    /// `None` if the disk will not take it. A private buffer is let go even if pinned, since nobody will share it.
+    fn sort(&mut self, all: Vec<Weak<Content>>) {
+        let count = all.len();
+        let stamp = |weak: Weak<Content>| {
+            let content = weak.upgrade().filter(|content| content.places.lock().unwrap().evictable().is_some())?;
+            Some((content.last_used.load(Relaxed), weak))
+        };
+        self.candidates = all.into_iter().filter_map(stamp).collect();
+        self.candidates.sort_unstable_by_key(|(last_used, _)| Reverse(*last_used));
+        let wasted = count.saturating_sub((self.candidates.len() + 1) * CONTENTS_PER_EVICTION);
+        self.sort_at = clock::now() + REST_PER_CONTENT * wasted as u32;
+    }
+
+    /// `None` if the disk will not take it.
     fn evict(&mut self, content: &Content) -> Option<()> {
         let (buffer, on_disk) = {
             let places = content.places.lock().unwrap();
-            let worthwhile = |buffer: &&Arc<Buffer>| Arc::strong_count(buffer) == 1 || buffer.offset().is_none();
-            let Some(buffer) = places.memory.as_ref().filter(worthwhile) else { return Some(()) };
+            let Some(buffer) = places.evictable() else { return Some(()) };
             (buffer.clone(), places.disk.is_some())
         };
         if !on_disk {
@@ -211,8 +266,10 @@ impl Content {
         if self.size_bytes <= SMALL_LIMIT_BYTES { Priority::Urgent } else { Priority::Normal }
     }
 
-    pub fn is_private(&self) -> bool {
-        self.places.lock().unwrap().memory.as_ref().is_some_and(|buffer| buffer.offset().is_none())
+    /// Where its bytes are, if that is the node's heap.
+    pub fn private_bytes(&self) -> Option<*const u8> {
+        let places = self.places.lock().unwrap();
+        places.memory.as_ref().filter(|buffer| buffer.offset().is_none()).map(|buffer| buffer.bytes().as_ptr())
     }
 
     /// Evicting it then costs no write.

@@ -73,7 +73,8 @@ impl Receiver {
         while !store.is_closed() {
             let piece = blob::read_header(&mut stream)?;
             *self.idle_since.lock().unwrap() = None;
-            let partial = partials.get_or_make(piece.of, piece.size_bytes, |size_bytes| store.any_room(size_bytes))?;
+            let partial =
+                partials.get_or_make(piece.of, piece.size_bytes, |size_bytes| store.room_for_copy(size_bytes))?;
             let (mut offset, end) = (piece.range.start as usize, piece.range.end as usize);
             while offset < end {
                 let taken = stream.take_some(end - offset, |bytes| partial.write(offset, bytes));

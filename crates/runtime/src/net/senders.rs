@@ -31,6 +31,8 @@ const ADJUSTMENT_GAP: Duration = Duration::from_secs(1);
 const IDLE: Duration = Duration::from_secs(20);
 /// A blob that had to be read back from disk stays in memory for this long after its last piece.
 const LOADED_LINGER: Duration = Duration::from_secs(1);
+/// A stream's pieces are of only a few blobs at a time.
+const LINGERING_BLOBS: usize = 8;
 /// In each direction. A piece that would need one more fails, and is asked for again.
 pub const STREAMS_LIMIT: usize = 1_024;
 /// Beyond this many, a new stream ends those that have been idle longest. Otherwise a node that had a blob from each of
@@ -254,8 +256,9 @@ impl Sender {
 
     fn load(&mut self, content: &Arc<Content>) -> Option<Arc<Buffer>> {
         self.store.resident(content).or_else(|| {
-            let buffer = self.store.load(content)?;
+            let buffer = self.store.load_for_copy(content)?;
             self.loaded.retain(|(other, _)| !Arc::ptr_eq(other, &buffer));
+            self.loaded.drain(..self.loaded.len().saturating_sub(LINGERING_BLOBS - 1));
             self.loaded.push((buffer.clone(), clock::now()));
             Some(buffer)
         })

@@ -2,8 +2,6 @@
 
 pub mod aio;
 pub mod clock;
-pub mod heap;
-pub mod memory;
 pub mod process;
 pub mod signals;
 pub mod threads;

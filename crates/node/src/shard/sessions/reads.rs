@@ -197,7 +197,7 @@ impl Reads {
         reader: Reader,
         below: u64,
     ) {
-        let (below, timeout_at) = (below.min(cx.longest_backlog()), cx.now + ROOM_TIMEOUT);
+        let (below, timeout_at) = (below.min(cx.unhindered_backlog()), cx.now + ROOM_TIMEOUT);
         self.timeouts.insert((timeout_at, id));
         self.crowded.insert((below, id));
         let kind = Kind::Room { below, timeout_at, excess: self.excess.remove(&id.session), has_warned: false };

@@ -3,7 +3,8 @@
 
 use upwell_protocol::{Duration, Time};
 
-use super::threads::Chores;
+use super::allocator::Budget;
+use crate::os::threads::Chores;
 
 const GAP: Duration = Duration::from_secs(5);
 
@@ -18,8 +19,14 @@ impl HeapTrimmer {
         if self.next_at <= now {
             self.next_at = now + GAP;
             // Only this thread can give up its own empty pages, but any can do the slow part.
-            mimalloc::collect(false);
-            janitor().add(|| mimalloc::collect(true));
+            collect(false);
+            janitor().add(|| collect(true));
         }
     }
+}
+
+fn collect(is_forced: bool) {
+    mimalloc::collect(is_forced);
+    let budget = Budget::get().inspect(|budget| budget.swap.collect(is_forced));
+    budget.filter(|budget| is_forced && budget.swap.has_freed()).inspect(|budget| budget.pager.unpark());
 }

@@ -1,0 +1,98 @@
+//! Sets the budgets of the heap and the object store by what their machine has free, and tells the node when its backlogs
+//! must stop growing.
+
+use std::path::Path;
+use std::{env, io};
+
+use tracing::info;
+use upwell_link::memory::{self, Usage};
+use upwell_node::MemoryPressure;
+use upwell_protocol::{Duration, Time};
+
+use super::allocator::{Budget, MIN_ROOM_BYTES, Statm};
+use super::pager;
+use crate::blobs::Blobs;
+
+const MEASURING_GAP: Duration = Duration::from_millis(50);
+/// The heap may have one part in so many of all memory while as much again stays free, and the smaller part in any case.
+const LARGEST_BUDGET_RATIO: u64 = 4;
+const SMALLEST_BUDGET_RATIO: u64 = 16;
+const MIN_BUDGET_BYTES: u64 = 48 << 20;
+/// The object store gives up what nobody is reading, so that one part in this many stays free.
+const KEPT_FREE_RATIO: u64 = 6;
+/// A swap file of up to this size is no reason to slow anybody.
+const TRIFLING_SWAP_BYTES: u64 = 512 << 20;
+
+/// It has no deadline, since an idle node takes nothing.
+pub struct Gauge {
+    statm: Statm,
+    has_log: bool,
+    all_bytes: u64,
+    pressure: MemoryPressure,
+    next_at: Time,
+}
+
+impl Gauge {
+    /// `folder` is that of the node's log, if it has one.
+    pub fn start(folder: Option<&Path>) -> io::Result<Self> {
+        let all_bytes = memory::limit_bytes().unwrap_or(u64::MAX);
+        let swap_in = |folder: &Path| pager::start(folder, smallest_budget_bytes(all_bytes));
+        match folder {
+            _ if Budget::get().is_some() => {}
+            Some(folder) => swap_in(folder).unwrap_or_else(|error| {
+                info!("the node will keep all its tables in memory, as {} cannot hold them: {error}", folder.display())
+            }),
+            None => _ = swap_in(&env::temp_dir()).or_else(|_| swap_in(Path::new("/var/tmp"))),
+        }
+        let (pressure, next_at) = Default::default();
+        Ok(Gauge { statm: Statm::open()?, has_log: folder.is_some(), all_bytes, pressure, next_at })
+    }
+
+    /// The pressure, if that has changed.
+    pub fn poll(&mut self, now: Time, blobs: &Blobs) -> Option<MemoryPressure> {
+        if now < self.next_at {
+            return None;
+        }
+        self.next_at = now + MEASURING_GAP;
+        let pressure = self.measure(blobs)?;
+        (std::mem::replace(&mut self.pressure, pressure) != pressure).then_some(pressure)
+    }
+
+    fn measure(&self, blobs: &Blobs) -> Option<MemoryPressure> {
+        let (own_bytes, budget) = (self.statm.own_bytes(), Budget::get());
+        let smallest_bytes = smallest_budget_bytes(self.all_bytes);
+        let (swapped_bytes, store_bytes) = (super::swapped_bytes(), blobs.store.arena.resident_bytes());
+        if own_bytes + swapped_bytes + store_bytes < self.all_bytes / SMALLEST_BUDGET_RATIO / 2 {
+            budget.inspect(|budget| budget.set(smallest_bytes));
+            return Some(MemoryPressure::None);
+        }
+        let Usage { used_bytes, all_bytes } = memory::usage()?;
+        let free_bytes = all_bytes.saturating_sub(used_bytes.max(own_bytes));
+        blobs.shrink_by((all_bytes / KEPT_FREE_RATIO).saturating_sub(free_bytes));
+        let largest_bytes = self.all_bytes / LARGEST_BUDGET_RATIO;
+        let spare_bytes = (own_bytes + free_bytes).saturating_sub(largest_bytes);
+        budget.inspect(|budget| budget.set(spare_bytes.min(largest_bytes).max(smallest_bytes)));
+
+        // A snapshot of the log makes all the tables again, and encodes them. Without one, only the largest may double.
+        let heap_bytes = own_bytes + swapped_bytes;
+        let growth_bytes = if self.has_log { heap_bytes + heap_bytes / 2 } else { heap_bytes / 2 };
+        let disk_bytes = budget.map_or(0, |budget| budget.swap.room_bytes().saturating_sub(MIN_ROOM_BYTES));
+        Some(if growth_bytes > free_bytes + disk_bytes {
+            MemoryPressure::Exhausted
+        } else if swapped_bytes > free_bytes.max(TRIFLING_SWAP_BYTES) {
+            MemoryPressure::Swapping
+        } else {
+            MemoryPressure::None
+        })
+    }
+}
+
+fn smallest_budget_bytes(all_bytes: u64) -> u64 {
+    (all_bytes / SMALLEST_BUDGET_RATIO).max(MIN_BUDGET_BYTES)
+}
+
+/// Blocks. Whether the object store may take so much more, for a blob that could do without.
+pub fn can_spare(size_bytes: u64) -> bool {
+    memory::usage()
+        .is_none_or(|usage| usage.free_bytes() >= size_bytes.saturating_add(usage.all_bytes / KEPT_FREE_RATIO))
+}
