@@ -32,7 +32,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
 
 **Scheduling.** [Who runs next](who-runs-next.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
-[backpressure](backpressure.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
+[backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
 
 **Speed.** [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and
 [a save](cost-of-a-save.md) · [round trips](round-trips.md) · [blobs with their records](attachments.md) · [when to flush](one-flush-deadline.md) ·
@@ -244,13 +244,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good.
 - [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore. **Still open, in whole or in part.**
 - [L70](bugs/L70-executors-loops-given-early-turns.md): a threaded actor whose executor's jobs ran their own loops hung in its replay.
-- [M1](bugs/M1-small-values.md): small values that are put kill nodes. **Still open, in whole or in part.**
+- [M1](bugs/M1-small-values.md): small values that are put kill nodes.
 - [M2](bugs/M2-small-calls.md): the calls since a checkpoint kill nodes. **Still open, in whole or in part.**
 - [M3](bugs/M3-checkpoint-kills.md): a checkpoint kills a large actor. **Still open, in whole or in part.**
-- [M4](bugs/M4-large-value.md): one large value kills smaller machines. **Still open, in whole or in part.**
+- [M4](bugs/M4-large-value.md): one large value kills smaller machines.
 - [M5](bugs/M5-nested-cgroup.md): a backlog ignores its node's cgroup.
 - [M6](bugs/M6-oversized-arguments.md): a task whose arguments do not fit is retried for ever. **Still open, in whole or in part.**
-- [M7](bugs/M7-get-beyond-the-store.md): a `get` of more than the store holds is quadratic. **Still open, in whole or in part.**
+- [M7](bugs/M7-get-beyond-the-store.md): a `get` of more than the store holds is quadratic.
 - [M8](bugs/M8-fit-alone.md): tasks that each fit in memory kill one another. **Still open, in whole or in part.**
 - [M9](bugs/M9-producers-first.md): all producers run before any consumer.
 - [M10](bugs/M10-wide-task.md): a wide task starves.
