@@ -8,7 +8,6 @@ import functools
 import logging
 import operator
 import threading
-import time
 import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, InvalidStateError
@@ -18,7 +17,7 @@ from upwell._native import ObjectRef, Recorder, SessionLost
 from upwell._objects import value_of
 from upwell._process import attached, process
 from upwell._recording import recall, record, site_of
-from upwell.exceptions import TaskCancelledError
+from upwell.exceptions import NondeterminismError, TaskCancelledError
 
 if TYPE_CHECKING:
     import asyncio
@@ -31,8 +30,9 @@ T = TypeVar("T")
 _IDLE_LIFE_S = 1.0
 _REPLAY_CHECK_S = 0.05
 """How often futures that are held back look whether the replay is over."""
-_UNBEGUN_PATIENCE_S = 10.0
-"""A replay that differs may never ask for the future that came next. Until then the others are held back."""
+_BLOCKED_PATIENCE_S, _UNBEGUN_PATIENCE_S = 10.0, 60.0
+"""A replay that differs may never ask for the future that came next. The others are held back for so long, while it
+waits for one of them and while it does not."""
 _FUTURE = site_of("future")
 
 
@@ -138,7 +138,7 @@ class _Resolver:
         if not (process.actor and process.actor.overlap) and (branch := Recorder.start_branch(_FUTURE, False)):
             future.upwell_rank = branch.id  # type: ignore[attr-defined]
             sequence = _Sequence.of(branch)
-            sequence.begun.add(branch.id)
+            sequence.begin(branch.id, future)
             settle = functools.partial(sequence.arrive, branch.id, settle)
         self.expect(ref, settle)
         return future
@@ -217,13 +217,23 @@ class _Sequence:
         self._lock = threading.RLock()
         self._awaited: int | None = None
         self._is_watched = False
-        self._missed_since: float | None = None
-        self.begun: set[int] = set()
-        """The ranks that are yet to be completed."""
+        self._looks_in_vain = 0
+        self._passed_over: set[int] = set()
+        """The ranks that others have overtaken, though the replay may only have been slow."""
+        self._begun: dict[int, Future[Any]] = {}
+        """By rank, those that are yet to be completed."""
 
     @classmethod
     def of(cls, branch: Branch) -> _Sequence:
         return cls._of_steps.setdefault(branch.step, _Sequence(branch.sibling(_FUTURE)))
+
+    def begin(self, rank: int, future: Future[Any]) -> None:
+        if rank in self._passed_over:
+            raise NondeterminismError(
+                "This is a re-run after a failure, and has asked for a future over a minute later than the first run. "
+                "Others that had completed after it have now done so before."
+            )
+        self._begun[rank] = future
 
     def arrive(self, rank: int, settle: Callable[[Any], None], payload: Any) -> None:
         with self._lock:
@@ -232,7 +242,7 @@ class _Sequence:
 
     def _release(self) -> None:
         while self._arrived and (rank := self._next()) is not None:
-            self.begun.discard(rank)
+            self._begun.pop(rank, None)
             self._arrived.pop(rank)()
         if self._arrived and not self._is_watched:
             self._is_watched = True
@@ -243,6 +253,7 @@ class _Sequence:
     def _look_again(self) -> None:
         with self._lock:
             self._is_watched = False
+            self._looks_in_vain += self._awaited not in self._begun
             self._release()
 
     def _next(self) -> int | None:
@@ -253,7 +264,7 @@ class _Sequence:
             if self._awaited not in self._arrived and self._may_yet_arrive():
                 return None
             awaited, self._awaited = self._awaited, None
-            self._missed_since = None if awaited in self._arrived else self._missed_since
+            self._looks_in_vain *= awaited not in self._arrived
             return awaited if awaited in self._arrived else record(_FUTURE, next(iter(self._arrived)))
         finally:
             Recorder.enter(outer)
@@ -261,10 +272,15 @@ class _Sequence:
     def _may_yet_arrive(self) -> bool:
         if self._awaited is None or not Recorder.is_replaying():
             return False
-        if self._awaited in self.begun:
+        waited_s = self._looks_in_vain * _REPLAY_CHECK_S
+        if self._awaited in self._begun or waited_s < _BLOCKED_PATIENCE_S:
             return True
-        self._missed_since = self._missed_since or time.monotonic()
-        return time.monotonic() - self._missed_since < _UNBEGUN_PATIENCE_S
+        held: list[Any] = [self._begun[rank] for rank in self._arrived]
+        if any(future._waiters or future._condition._waiters for future in held):
+            return False
+        if waited_s >= _UNBEGUN_PATIENCE_S:
+            self._passed_over.add(self._awaited)
+        return waited_s < _UNBEGUN_PATIENCE_S
 
 
 resolvers: dict[Session, _Resolver] = {}

@@ -1,5 +1,4 @@
-# Bug V1: open.
-# Symptom: "got ['slow', 'quick'], expected"
+# Bug V1: fixed.
 """A task's second future completed before its first. Its replay takes over ten seconds to begin the second, and lets
 the first complete meanwhile. It should return the order that it had already sent."""
 
