@@ -19,7 +19,7 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
-from upwell import _environments, _extras, _identities, _names, _options, _placement
+from upwell import _environments, _extras, _names, _options, _placement
 from upwell._as_ray import has_own_recovery, is_library_calling
 from upwell._code import Code
 from upwell._ids import ActorID
@@ -114,7 +114,7 @@ class ActorClass(Remote, Generic[_Instance]):
             placed.wishes,
             _environments.tenant_of(placed.attachment.program),
             _extras.crashes_in_a_row(options),
-            on_divergence or ("warn" if _identities.asks_for_any(self._code.target) else None),
+            on_divergence,
             deterministic,
             (_names.key(_names.ACTOR, name, options.get("namespace")), listing) if name else None,
             is_detached,

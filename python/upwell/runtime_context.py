@@ -160,6 +160,8 @@ class RuntimeContext:
     def was_current_actor_reconstructed(self) -> bool:
         if process.actor is None:
             raise AssertionError("This method can't be called outside an actor.")
+        if not process.actor.recovered:
+            Noise.note()
         return process.actor.recovered
 
 

@@ -20,7 +20,7 @@ from upwell._native import CoveredChanges, Noise, Performer, Recorder, Restore, 
 from upwell._process import process, thread
 from upwell._recording import excused, unrecorded
 from upwell._serialization import forwarded
-from upwell._worker import checkpoints, finalizers, gpus, leftovers, randomness, unwinding
+from upwell._worker import checkpoints, finalizers, gpus, identities, leftovers, randomness, unwinding
 from upwell._worker.exits import has_users_handler
 from upwell._worker.inputs import made, maps, native_reads, queues
 from upwell._worker.inputs.calls import CallInputs
@@ -83,6 +83,7 @@ class HostedActor:
         """The rest of the call in which its savepoint was taken, until that is run."""
         self.id = order.actor_id
         self.cls = loaded.target
+        self.asks_who_it_is = identities.asks_for_any(self.cls)
         self.resources = order.resources
         self.recovered = isinstance(order, Restore) or order.replaying or order.finished
         self.driver = order.driver

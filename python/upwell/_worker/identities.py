@@ -1,36 +1,24 @@
-"""Tells the classes whose code asks which process it is in: by an address, a thread's ID, a child's PID or a free port.
+"""Tells the classes whose code asks which process or thread it is in, in ways that no system call shows.
 
-A replay is told the truth about those, since it may go on to use them. So its replies may differ though its state is
-right, and by default such an actor goes on with a warning.
+A replay would be told the truth about those, since it may go on to use them. So each call of such an actor is noise.
 """
 
 from __future__ import annotations
 
-import dis
-import functools
 import inspect
 from collections.abc import Iterator
 from types import CellType, CodeType, FunctionType
 
-_NAMES = frozenset(
-    {"get_ident", "get_native_id", "ident", "native_id", "current_process", "getpgrp"}
-    | {"getsockname", "server_address", "server_port", "was_current_actor_reconstructed"}
-)
-_CHILDREN = frozenset({"Popen", "Process"})
+_NAMES = frozenset({"get_ident", "get_native_id", "native_id", "current_process", "getpgrp"})
+_ATTRIBUTES = {"pid": {"Popen", "Process"}, "ident": {"Thread", "current_thread"}}
+"""These count only beside one of the names that lead to them."""
 _HOLDERS = {property: "fget", staticmethod: "__func__", classmethod: "__func__"}
 """Any other member is asked nothing, since that may run its `__getattr__`."""
 
 
 def asks_for_any(cls: type) -> bool:
-    codes = _code_of(cls)
-    names = {name for code in codes for name in code.co_names}
-    return bool(names & _NAMES or ("pid" in names and names & _CHILDREN) or any(map(_takes_an_address, codes)))
-
-
-@functools.lru_cache(4096)
-def _takes_an_address(code: CodeType) -> bool:
-    uses = dis.get_instructions(code) if "id" in code.co_names else ()
-    return any((each.opname, each.argval) == ("LOAD_GLOBAL", "id") for each in uses)
+    names = {name for code in _code_of(cls) for name in code.co_names}
+    return bool(names & _NAMES) or any(name in names and names & owners for name, owners in _ATTRIBUTES.items())
 
 
 def _code_of(cls: type) -> set[CodeType]:
