@@ -13,9 +13,12 @@ Had the node died then, the parent would have drawn another.
 
 **Cost.** One save for each step that makes such a change.
 
+## What the step itself has drawn
+
+A task drew a name, had C make a folder of it, and its replay made a second (`native_change_rests_on_an_unsaved_draw.py`). The hook now sends the tape too, if that has anything new but native clocks, which libraries read between any two writes.
+A thread that keeps the GIL cannot wait for a cut, so it leaves the chain behind and waits for the log.
+
 ## Still open
 
-- What the step itself has drawn since its last output is not saved first: `tests/bugs/files/native_change_rests_on_an_unsaved_draw.py`. The hook could send the tape too. But a library that reads a clock between
-  two writes would then wait for a save at each, and that has not been measured.
-- No cut is taken ahead of each change, so those since the last output are made again. A cut needs the GIL, which the changing thread may hold.
-- For that reason an actor that takes cuts does not wait at all if the thread holds the GIL. Nor does a signal's handler, which may have interrupted the session, nor a write to standard error, nor a `fork` that passes the C library by: see [R600](R600-fork-hung-in-a-replay.md).
+- Noise, or a native clock, may decide a native change with no save between them: `native_change_rests_on_a_native_draw.py`.
+- A signal's handler does not wait, since it may have interrupted the session. Nor does a write to standard error, or a `fork` that passes the C library by: see [R600](R600-fork-hung-in-a-replay.md).

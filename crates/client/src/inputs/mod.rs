@@ -187,6 +187,10 @@ impl Inputs {
         self.steps.values().any(StepInputs::is_behind)
     }
 
+    pub(crate) fn has_news(&self, step: TaskId) -> bool {
+        self.steps.get(&step).is_some_and(|inputs| inputs.tape.has_news())
+    }
+
     pub fn take_saved_items(&mut self, step: TaskId) -> Vec<(u32, Fingerprint)> {
         self.steps.get_mut(&step).map(|inputs| std::mem::take(&mut inputs.saved_items)).unwrap_or_default()
     }

@@ -296,14 +296,7 @@ impl<'a> Recorder<'a> {
         } else {
             let reader = state.session.work().reader(author.contexts.get());
             let Some((step, _)) = reader.filter(|(step, _)| !step.finished) else { return Ok(()) };
-            let tape = &mut state.session.inputs.open(step.id).tape;
-            tape.note_save();
-            let (pieces, session) = (tape.take_pieces(), state.speak());
-            session.send_contents(step.id);
-            let send = |piece| {
-                session.send(Some(step.id), false, Op::Inputs { piece, is_provisional: true, has_marker }, Vec::new())
-            };
-            (step.id, pieces.into_iter().map(send).max())
+            (step.id, Self::send_tape(&mut state, step.id, has_marker))
         };
         let Some(number) = number.filter(|_| waits && author.saves) else {
             state.session.write(Urgency::Now);
@@ -311,6 +304,17 @@ impl<'a> Recorder<'a> {
         };
         drop(state);
         author.confirm(host, Some(Confirmation::mirrored(Made { id, step: None, number, needs_save: true })))
+    }
+
+    /// Ahead of a change. Returns the number of the last request, if there was anything to send.
+    pub(crate) fn send_tape(state: &mut Locked, step: TaskId, has_marker: bool) -> Option<u64> {
+        let tape = &mut state.session.inputs.open(step).tape;
+        tape.note_save();
+        let (pieces, session) = (tape.take_pieces(), state.speak());
+        session.send_contents(step);
+        let send =
+            |piece| session.send(Some(step), false, Op::Inputs { piece, is_provisional: true, has_marker }, Vec::new());
+        pieces.into_iter().map(send).max()
     }
 
     /// Waits until what earlier attempts recorded is saved, since this one may go on to change the world by that.

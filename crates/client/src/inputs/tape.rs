@@ -267,6 +267,11 @@ impl Tape {
         unread.into_iter().for_each(|key| self.record(key, |_| {}));
     }
 
+    /// Whether anything is yet to be logged but native code's clocks, which libraries read between any two writes.
+    pub fn has_news(&self) -> bool {
+        self.changed.iter().any(|key| key.0 != NATIVE && *key != ANCHORS)
+    }
+
     pub fn fresh_bytes(&self) -> usize {
         self.fresh_bytes
     }

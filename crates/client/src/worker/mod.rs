@@ -116,15 +116,25 @@ impl Worker<'_> {
     }
 
     /// For any thread that is about to change the outside in a way that nothing logs. A step may be begun before its
-    /// submission is saved, and a recovery could then give it other arguments, or not have it at all.
+    /// submission is saved, and a recovery could then give it other arguments, or not have it at all. Nor would it repeat
+    /// what the step has drawn since its last output.
     ///
     /// If the node has gone the process ends here, as it was about to.
     pub fn await_saved_order(self, has_interpreter: bool) {
         let Ok(mut state) = self.0.author.exchange.lock() else { return };
         let orders = Some(state.pool.orders);
         let is_needless = !self.0.author.saves || state.session.program_for(self.0.author.contexts.get()).runs_ahead;
+        let reader = state.session.work().reader(self.0.author.contexts.get()).filter(|(step, _)| !step.finished);
+        let drawer = reader.map(|(step, _)| step.id).filter(|step| state.session.inputs.has_news(*step));
+        if is_needless || (state.pool.saved_orders >= orders && drawer.is_none()) {
+            return;
+        }
         // A gate would hold the request for a cut, which needs the interpreter.
-        if is_needless || state.pool.saved_orders >= orders || (has_interpreter && state.session.is_gated()) {
+        if has_interpreter {
+            state.session.uncover();
+        }
+        drawer.into_iter().for_each(|step| _ = crate::Recorder::send_tape(&mut state, step, false));
+        if has_interpreter && !state.session.is_met(upwell_session::Want::Release) {
             return;
         }
         let saved = Want::Heard(upwell_session::Want::Mirrored(state.session.ask_for_save()));
