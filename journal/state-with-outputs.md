@@ -35,7 +35,7 @@ Plain noise still takes an image. A chain is dropped for a doomed call, and the 
 ## Wrong guesses
 
 - **That a refused cut should hold its output back.** Actors that keep a child or a connection would hang, and most of them replay well. After eight tries the outputs go, and the
-  chain is not used until a cut succeeds. That leaves [R540](bugs/R540-no-cut-can-be-had.md), and it is why turns cannot be deleted yet.
+  chain is not used until a cut succeeds. That leaves [R540](bugs/R540-no-cut-can-be-had.md), and it is why turns cannot be deleted yet. Many such cuts are now [kept in reserve](reserve-cuts.md).
 - **That holding the interpreter is enough.** PyO3 lets go of it to make an exception or intern a string. A thread then waited for the session, which the cut had locked, while it held the interpreter.
 - **That cuts can follow each other at once.** A busy actor then got nothing done. Its steps now run for twice as long as a cut has taken.
 - **That a base is small.** Bases filled a small disk that had room for the history. One now needs three times its size and 256 MB to spare.

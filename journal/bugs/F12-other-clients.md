@@ -45,4 +45,7 @@ So are the datagrams of code that also receives them, for the same reason. So is
 And so is a closed conversation that a replay cannot follow: one whose `fileno()` your code has asked for, that a second thread has used, or that was waited for beside a pipe or another socket that is not followed.
 With TLS, so is one that does not block, as asyncio's does not, or that uses `pending`, `unwrap` or its session. To follow those has not been tried.
 
-**An open connection** is now [what was under way](../unknown-outcomes.md): the driver is told, and with no retries nothing is sent. `robot_on_a_socket_moves_twice.py` asks for that. What stays open is the closed one that cannot be followed: `socket_of_two_threads_is_closed_just_before.py`, which showed it in two runs of three. If a call follows, the cut that goes with that covers it (`socket_of_two_threads_is_sent_again.py`).
+**An open connection** is now [what was under way](../unknown-outcomes.md): the driver is told, and with no retries nothing is sent. `robot_on_a_socket_moves_twice.py` asks for that.
+
+**One that cannot be followed** is now saved for as it is closed: by a savepoint, or by a cut if other threads run (`socket_of_two_threads_is_closed_just_before.py`). A task's first took 0.5 s on a busy machine.
+A task whose request has an unrecorded time in its body goes on from [its reserve](../reserve-cuts.md). That leaves the datagrams, and such a request of a plain actor's call.

@@ -57,7 +57,7 @@ and nothing is guessed (`stream_mixes_two_runs.py`). Each such call takes 60 ms.
 **Names of threads.** A task's pool tagged each call with its thread's name, which depends on a race and on how many pools the worker has had. The numbers in default names are now recorded, and a piece of
 work is told the name that it first had (`inputs/thread_names.py`, and `tagged_uploads` in `make ordinary`). [R87](R87-threads-name-as-a-key.md) has the limits of that.
 
-Still open, for other noise or in a task that can have no savepoint, and all warned of. Only the first has been tried in code:
+A clock that is read in `unrecorded` is now covered by [cuts in reserve](../reserve-cuts.md). The rest is for a task that [can have none](R540-no-cut-can-be-had.md). Only the first has been tried in code:
 
 - A child that reaches an actor in another way, such as through another task's result, or whose code or environment has the noise (`child_with_handle_in_a_result_repeats_calls.py`).
   That result may not exist yet when the child is submitted. To suspect every result of a task that was given a handle was tried, and cured that program.

@@ -57,5 +57,14 @@ To make a wake-up of each call of a reader was tried. That program's replay then
 
 Nor is it recorded under `uvloop` or `nest_asyncio`, which run their rounds themselves. Nothing has been tried for those. For a loop that an actor's thread runs outside any call, see [R65](R65-calls-hand-work-to-a-threads-loop.md).
 
-**It has come back with [cuts](../state-with-outputs.md).** `own_coroutines_wake_in_another_order.py` failed in 3 runs of 45 with them, and in none of 68 with them turned off. Its actors have sockets and children, so most of their cuts
-are refused, and they are replayed. Why that replay now differs is not known. A cut's pause or its signal may expose a wake-up that is not recorded. To pin it to one core made it no more frequent in one trial, and 3 of 8 in another.
+## It came back with cuts
+
+`own_coroutines_wake_in_another_order.py` failed in 3 runs of 45 with [cuts](../state-with-outputs.md), and in none of 68 without. We took it for a wake-up that was not recorded, and thirty more runs showed nothing.
+So we recovered three such actors at a time, on two cores, and printed both runs' orders. In two of the first three failures the wake-ups were the same, and the *random numbers* were not.
+A log of every draw then showed two calls swapping theirs.
+
+**Cause.** An actor's calls drew from one stream. A call's own loop can be preempted between two coroutines, where no replay finds the place again. That needs a turn of over 5 ms, and a cut's pause counted as part of one.
+
+**Fix.** Each branch of such a call has a state of its own, as a task's have (`_worker/randomness/streams.py`). And a cut's pause is no part of a turn.
+
+In the third failure a ticker's last tick came one wake-up earlier. That was not traced. A cut in reserve covers it, where one can be had.

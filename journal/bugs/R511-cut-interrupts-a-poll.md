@@ -9,8 +9,12 @@
 **Fix.** The net sees each call begin, and makes it in a form for which the kernel writes down what is left: `poll` as `ppoll`, and a sleep with a place for the rest (`crates/interpose/src/x86_64/deadlines.rs`).
 Those go on exactly. To begin a `poll` again from the start would have made an event loop's timers up to three times as late.
 
-**Test.** `tests/bugs/reruns/cut_interrupts_a_native_poll.py`.
+`epoll_wait`, a socket's own timeout and `sigtimedwait` have no such form. For those the net notes when the call began, in spare bits of the word that it gives the call's stub. The stop's handler then has the
+call made again for the time that is left (`x86_64/interruptions.rs`). A socket's timeout cannot be shortened for one call, so a `ppoll` waits in its place, and the call follows if the socket is ready.
+The handler decides, and not the stub, since only it knows whether one of the program's own signals is due.
 
-**Cost.** Two more traps for each such wait, about 4 µs by the cost of one. Not measured.
+**Tests.** `cut_interrupts_a_native_poll.py` and `cut_interrupts_a_native_epoll.py`, in `tests/bugs/reruns`.
 
-**Still open.** `epoll_wait` and a socket's own timeout have no such form: `cut_interrupts_a_native_epoll.py`. Nor is `poll` spared where the kernel refuses the net.
+**Cost.** Two more traps for each `poll` or sleep, about 4 µs by the cost of one, and a `clock_gettime` for each read or write. Not measured.
+
+**Still open** where the kernel refuses the net. Nothing then knows when a wait began, or could put a changed register back.

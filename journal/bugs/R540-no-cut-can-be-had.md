@@ -9,4 +9,6 @@ while the disks are nearly full, or for an actor that has a GPU, asks for pickle
 Whatever [L6](L6-hogwild.md), [R65](R65-calls-hand-work-to-a-threads-loop.md), [R281](R281-repr-and-id-disagree.md),
 [G159](G159-executor-repeats-calls.md) and [K12](K12-library-keeps-a-locked-file.md) say of a replay is then still so.
 
-**Still open.** `tests/bugs/reruns/threads_race_beside_a_child.py` shows it. To hold outputs back until there can be a cut would hang every actor that keeps a child or a connection, most of which replay well.
+**Narrowed.** A connection, or a change under way, no longer refuses a cut: [that is kept in reserve](../reserve-cuts.md). The same entry has four ways in which the engine refused or dropped its own cuts.
+
+**Still open** for whatever no cut holds. To hold outputs back until there can be one would hang such an actor, and most replay well.

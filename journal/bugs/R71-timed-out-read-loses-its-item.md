@@ -13,5 +13,6 @@ Nor does `wait_for` begin a wait for one of asyncio's queues, locks or semaphore
 
 **Cost.** A few bytes for each wake-up.
 
-**Still open.** Any other coroutine that had timed out is begun, since it may have made calls. If it waits for something that is [not recorded](R22-threads-own-loop.md), it may succeed, and its result is dropped: `tests/bugs/reruns/timed_out_wait_takes_an_unrecorded_item.py`.
-To record how often it had been resumed, and to resume it no more often, was tried. That program still failed in two runs of two, since the item was there at its first step.
+**Any other coroutine** that had timed out is begun, since it may have made calls. If it waited for something that is not recorded, it could succeed, and its result was dropped: `timed_out_wait_takes_an_unrecorded_item.py`.
+To resume it no more often than at first was tried, and failed, since the item was there at its first step. A task that has had noise now keeps the result, and its loop leaves its record. Nothing can have been shown since that noise
+without a savepoint or a cut. An actor is saved with its reply.

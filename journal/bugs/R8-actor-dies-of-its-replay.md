@@ -50,9 +50,13 @@ An object keeps the one that it has shown, and no two living objects show the sa
 [The net](../the-net.md) records the clocks that native code reads, and notices a draw by a bare system call or in a library's own thread. The user's `id()` is noise too, so a number that is worked out from one survives.
 The tests are `actor_replying_with_native_clock_dies.py`, `tests/net/test_clocks.py` and `tests/net/test_noise.py`. Where the first release had no image, each such `id` now costs one.
 
+## Clocks under `unrecorded`
+
+To leave `unrecorded` is now noise, since a savepoint is a delta and no longer an image (`actor_replying_with_unrecorded_clock_dies.py`). `saves=False` spares a call that only times itself.
+
 ## Still open
 
-- A clock that is read under `unrecorded` (`actor_replying_with_unrecorded_clock_dies.py`), or by C code where there is no net. `checkpoint="every_call"` avoids it.
+- A clock that C code reads where there is no net. `checkpoint="every_call"` avoids it.
   A stub on `clock_gettime` was tried. Every step of MuJoCo, and every call of JAX and Arrow, was then noise, at 60 ms each: they time themselves, and nothing shows that they keep the time to themselves.
   A stub that notes only `CLOCK_REALTIME` was tried next. That program was then right, and MuJoCo, JAX, PyTorch, PyBullet, SQLite and scikit-learn made no noise in twenty calls each.
   But all twenty of Arrow's and of DuckDB's did, where none had. It was left out, since nobody has yet tested what a save at every such call does to their users. It also misses `time` and `gettimeofday`.

@@ -8,7 +8,7 @@
 
 **Fix.** A pool with an initializer tells the true names. In any other, a piece that asks waits until no other has that name, for 10 s at most (`_worker/inputs/thread_names.py`).
 
-**Still open.** If a pool has an initializer, calls that are tagged with its threads' names differ in a replay, as under R2. And what only the thread that made it may use, such as a SQLite connection, belongs in a `threading.local` and not under a name: `tests/bugs/reruns/connection_under_a_threads_name_is_refused.py`.
-To run each piece on the thread that has its name has not been tried.
+That left what only its own thread may use, such as a SQLite connection (`connection_under_a_threads_name_is_refused.py`). So a task is now told the truth, and has [cuts in reserve](../reserve-cuts.md) in case its calls
+are tagged with the name. A script has no cuts, and is told the old name as before.
 
 **Test.** `test_what_is_kept_under_a_threads_name_serves_one_piece_of_work_at_a_time`.

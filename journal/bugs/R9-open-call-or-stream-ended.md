@@ -21,6 +21,6 @@ It gives up if a value recurs, or at 256 MB. The tests are `stream_mixes_two_ord
 **Other values.** A stream whose values rested on a C library's entropy began with one run's and ended with another's. Such a draw, or an address in an item, is now
 [noticed](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed), and a savepoint is kept ahead of the next item. That takes 60 ms for each item that follows a draw. The test is `stream_mixes_two_runs.py`.
 
-Still open: the same with what is not noticed, such as a clock in C, or in a generator that can have no savepoint. It goes on with a warning (`stream_mixes_two_times.py`). The first run's later
+A clock that is read in `unrecorded` is covered by [cuts in reserve](../reserve-cuts.md) (`stream_mixes_two_times.py`). A generator that can have none cannot be made whole. The first run's later
 items died with it, so the only other choice is to end the stream, which `on_divergence="fail"` does. The chaos checker expects that one check to fail, and only for such a stream.
 A savepoint ahead of every item of every generator was tried, and is right where one can be had, but holds them all to ten or twenty items a second.

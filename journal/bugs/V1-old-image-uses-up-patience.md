@@ -16,9 +16,12 @@ while turns are held back for an image.
 
 **Cost.** A replay that really is stuck is given up later, if its process is also starved.
 
-**Still open.** It is still a timeout that says that a replay has differed. The wait for a future that was never begun (`_futures.py`, ten
-seconds) goes by the plain clock, so a freeze just then may let a task's re-run take its futures in another order. So does a replay that is that much slower to begin it.
-`extras/slow_replay_reorders_futures.py` shows it.
+**A task's futures.** The wait for a future that was never begun (`_futures.py`, ten
+seconds) went by the plain clock, so a freeze just then could let a task's re-run take its futures in another order. So did a replay that was that much slower to begin it.
+`extras/slow_replay_reorders_futures.py` showed it.
 
 **A failed attempt.** With no limit on that wait, the program was right. But a replay that differs, and never asks for its second future, then gave no answer in 25 s, since its first was held back for good.
-With the limit it answers. A longer limit would only move the line. To keep that wait by a `WakingClock`, which would cover the freeze, has not been tried.
+With the limit it answers. A longer limit would only move the line.
+
+**Fix.** The ten seconds now end the wait only while the replay is blocked on a future that is held back, which the first run was not. Otherwise it lasts a minute, counted in looks so that a freeze adds nothing.
+If the missing future is asked for after that, the task raises `NondeterminismError`, and does not go on in another order.

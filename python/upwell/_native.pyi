@@ -659,6 +659,18 @@ class Noise:
         """Whether a finalizer has made a call during a collection, since last time."""
 
     @staticmethod
+    def is_noted() -> bool: ...
+    @staticmethod
+    def save_ahead() -> None:
+        """Of a change that may rest on noise. The process may be a restored one when this returns."""
+
+    @staticmethod
+    def watch_for_secrets(is_beginning: bool) -> None: ...
+    @staticmethod
+    def take_secret() -> bool:
+        """Whether a thread has read anything but clocks while it was watched, since this was last asked."""
+
+    @staticmethod
     def take_at_reply() -> bool:
         """As `take`, and the files that the step has written are forgotten."""
 
@@ -1001,6 +1013,9 @@ class Performer:
     def report_unsure(self) -> None: ...
     def report_unrepeatable(self) -> None:
         """Has the results of the thread's task copied, however cheap they would be to recompute."""
+
+    def report_doubt(self) -> None:
+        """Has the job go on from the cut that it has in reserve, if any. This process is then heard no more."""
 
     def report_divergence(self, reason: str) -> None:
         """Says that the replay of this thread's step is not faithful. `reason` is a clause: "data.csv has changed"."""
@@ -1347,6 +1362,9 @@ def has_only_changes_of(path: str, tenure: int) -> bool:
 
 def memory_file(name: str) -> int:
     """As `os.memfd_create`, which conda-forge's Python lacks."""
+
+def read_without_yielding(path: str) -> bytes:
+    """It keeps the interpreter's lock, so no cut finds the file open."""
 
 def birth_ns(fd: int) -> int | None: ...
 def image_index(image: Buffer) -> Written: ...

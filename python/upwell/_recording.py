@@ -5,6 +5,7 @@ Inputs are kept by *site*: a number for a place in the code and for what is read
 
 from __future__ import annotations
 
+import copy
 import functools
 import hashlib
 import pickle
@@ -15,7 +16,7 @@ from types import FunctionType
 from typing import Any, ParamSpec, TypeVar, cast
 
 from upwell._native import Noise, Recorder
-from upwell._process import process
+from upwell._process import process, thread
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -24,14 +25,15 @@ told: dict[tuple[str, Any], Any] = {}
 """Where this task or actor has been told that it runs, now or before it was recovered, by kind and by value."""
 
 
-def unrecorded(*, saves: bool = True) -> _Unrecorded:
+def unrecorded(*, saves: bool | None = None) -> _Unrecorded:
     """Keeps what this thread reads from clocks, entropy and files out of the cluster's log. It is also a decorator.
 
-    A replay reads those afresh. In case they decide a call, an item or an actor's reply, the process is saved with
-    that. `saves=False` forbids this for a task's secrets, and spares an actor the cost for timings that decide nothing.
+    A replay reads those afresh. In case they decide a call, an item or a reply, an actor's process is saved with that.
+    So is a task's, unless it has read anything here but clocks, since that may be a secret. `saves=True` says that it
+    is none. `saves=False` spares the cost for timings that decide nothing.
     """
     is_engines = sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.")
-    return _Unrecorded() if is_engines else _SavedUnrecorded() if saves else _UsersUnrecorded()
+    return _Unrecorded() if is_engines else _UsersUnrecorded(saves)
 
 
 class _Pause(threading.local):
@@ -42,9 +44,23 @@ class _Pause(threading.local):
 pause = _Pause()
 after_pause: list[Callable[[], None]] = []
 """Each is called as an actor's own outermost `unrecorded` ends."""
-step_with_secrets: bytes | None = None
 step_with_unrecorded: bytes | None = None
-"""The last that has used `unrecorded` itself with `saves=False`, and the last that has without."""
+"""The last that has read something which a replay reads afresh."""
+_step_with_secrets: bytes | None = None
+
+
+def has_secrets(step: bytes) -> bool:
+    """Whether a task or a script must not be saved, since it would take them to the disks."""
+    global _step_with_secrets
+    if step_with_unrecorded and Noise.take_secret():
+        _step_with_secrets = step_with_unrecorded
+    return _step_with_secrets == step
+
+
+def note_unrecorded(step: bytes) -> None:
+    global step_with_unrecorded
+    step_with_unrecorded = step
+    Noise.note()
 
 
 class _Unrecorded:
@@ -65,7 +81,7 @@ class _Unrecorded:
     def __call__(self, function: Callable[P, T]) -> Callable[P, T]:
         @functools.wraps(function)
         def call(*args: P.args, **keywords: P.kwargs) -> T:
-            with type(self)():
+            with copy.copy(self):
                 return function(*args, **keywords)
 
         return call
@@ -73,32 +89,33 @@ class _Unrecorded:
 
 class _UsersUnrecorded(_Unrecorded):
     _is_users = True
+    _saves: bool | None = None
+    """The first release's pickles lack it."""
+
+    def __init__(self, saves: bool | None = None) -> None:
+        self._saves = saves
 
     def __enter__(self) -> None:
-        if branch := Recorder.branch():
-            self._note_step(branch.step)
+        global _step_with_secrets
+        self._step = branch.step if (branch := Recorder.branch()) else thread.run and thread.run.id
         Recorder.note_unrecorded()
+        if self._step and self._saves is False:
+            _step_with_secrets = self._step
+        elif self._step:
+            note_unrecorded(self._step)
         super().__enter__()
-
-    def _note_step(self, step: bytes) -> None:
-        global step_with_secrets
-        step_with_secrets = step
+        if self._step and self._saves is None:
+            Noise.watch_for_secrets(True)
 
     def __exit__(self, *_: object) -> None:
+        if self._step and self._saves is None:
+            Noise.watch_for_secrets(False)
+            has_secrets(self._step)
+        if self._saves is not False:
+            Noise.note()
         super().__exit__()
         for listener in () if pause.hides_noise else after_pause:
             listener()
-
-
-class _SavedUnrecorded(_UsersUnrecorded):
-    def _note_step(self, step: bytes) -> None:
-        global step_with_unrecorded
-        step_with_unrecorded = step
-        Noise.note()
-
-    def __exit__(self, *_: object) -> None:
-        Noise.note()
-        super().__exit__()
 
 
 class Excuse:

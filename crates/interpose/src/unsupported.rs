@@ -48,6 +48,14 @@ pub fn arm() {}
 
 pub fn disarm() {}
 
+pub fn watch_for_secrets(_: bool) {}
+
+pub fn note_secret() {}
+
+pub fn take_secret() -> bool {
+    true
+}
+
 pub fn resume_wait(_: &mut libc::ucontext_t) {}
 
 pub fn is_in_handler() -> bool {

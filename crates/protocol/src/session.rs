@@ -157,6 +157,7 @@ pub enum Op {
     /// How an actor's threads and coroutines have taken turns since it last said. It says so before anything else.
     Turns(Bytes),
     /// This concurrent actor cannot repeat the order in which its calls took effect, which explains a replay that differs.
+    /// Within a step, that may have differed. If its job has a cut in reserve, it goes on from that instead.
     Unsure,
     /// This declared task's results rest on something that its lineage lacks, so they are to be copied.
     Unrepeatable,

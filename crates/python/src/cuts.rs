@@ -129,3 +129,8 @@ pub fn read_chain(base: Bound<PyAny>, deltas: Vec<Bound<PyAny>>) -> PyResult<(Ve
     let chain = Index::read(base.slices()[0]).and_then(|base| Chain::read(&base, &deltas.slices())).map_err(refused)?;
     Ok((chain.requirements().encode(), chain.attachments().into_iter().map(<[u8]>::to_vec).collect()))
 }
+
+#[pyfunction]
+pub fn read_without_yielding(path: &str) -> std::io::Result<Vec<u8>> {
+    std::fs::read(path)
+}

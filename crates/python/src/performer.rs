@@ -144,6 +144,10 @@ impl Performer {
         self.client().report_unsure().or_raise()
     }
 
+    fn report_doubt(&self) -> PyResult<()> {
+        self.client().report_doubt().or_raise()
+    }
+
     fn report_divergence(&self, reason: String) -> PyResult<()> {
         self.client().report_divergence(reason).or_raise()
     }

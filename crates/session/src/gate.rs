@@ -139,6 +139,8 @@ impl Gate {
                 return Some(output);
             }
             match outputs.pop_front()? {
+                // An output would have to leave without its cut, so the node is left to drop that image.
+                Output::Request(Request { op: Op::BeginCheckpoint, .. }, _) if self.holds_any_output() => {}
                 Output::Request(request, blobs) if self.must_hold(&request) => self.hold(request, blobs),
                 output if self.released.is_empty() => return Some(output),
                 output => self.released.push_back(output),
@@ -158,10 +160,10 @@ impl Gate {
             (_, _, Op::Hold(objects)) if is_exempt && !self.releases_any(objects) => false,
             // It marks a place in the history, and no cut can be taken until its image is done.
             (.., Op::BeginCheckpoint) => {
-                if self.has_holding() {
-                    self.open(Position::Ajar);
+                if self.has_holding() && self.sealed.is_none() {
+                    self.release_those(|request| !matches!(request.op, Op::Release(_) | Op::Hold(_)));
                 }
-                self.has_holding()
+                self.has_holding() && self.sealed.is_some()
             }
             // It is what a change to the outside waits for, with the gate left ajar on purpose.
             (Position::Ajar, _, Op::Flush) => false,
@@ -206,6 +208,17 @@ impl Gate {
         self.released.push_back(Output::Write(Urgency::Now));
     }
 
+    fn release_those(&mut self, may_go: impl Fn(&Request) -> bool) {
+        let rest;
+        (self.held, rest) = mem::take(&mut self.held).into_iter().partition(|(request, _)| may_go(request));
+        self.release(None, self.held.len());
+        self.held = rest;
+    }
+
+    fn holds_any_output(&self) -> bool {
+        self.held.iter().any(|(it, _)| class_of(it) == Class::Output && !matches!(it.op, Op::Release(_)))
+    }
+
     fn open(&mut self, position: Position) {
         if self.sealed.is_some() {
             self.opens_to = Some(position);
@@ -224,11 +237,7 @@ impl Gate {
         if let Some(position) = self.opens_to.take() {
             self.open(position);
         } else if !self.is_due {
-            let followers = mem::take(&mut self.held).into_iter();
-            let (followers, riders) = followers.partition(|(request, _)| class_of(request) == Class::Follower);
-            self.held = followers;
-            self.release(None, self.held.len());
-            self.held = riders;
+            self.release_those(|request| class_of(request) == Class::Follower);
         }
     }
 }
@@ -255,6 +264,14 @@ impl<I: RecordedInputs> Session<I> {
         }
         self.gate.open(Position::Open);
         self.gate.has_chain = false;
+    }
+
+    /// A reply has been repeated. The node keeps no cut until it has compared that.
+    pub(crate) fn pass_replayed(&mut self) {
+        self.sort_outputs();
+        if self.gate.position == Position::Closed && self.gate.opens_to.is_none() {
+            self.gate.open(Position::Ajar);
+        }
     }
 
     /// The outside is about to be changed by a request that is logged, and that only a replay knows how to settle.

@@ -57,6 +57,9 @@ impl<I: RecordedInputs> Session<I> {
         let is_unhurried_call = self.work.acting_for(Some(id)).is_some_and(|step| step.unhurried && !step.is_task);
         let may_wait = is_unhurried_call && finish.checkpoint.is_none() && self.work.queued() > 0;
         self.send(Some(id), false, Op::Finish(finish), blobs);
+        if self.is_gated() && self.work.acting_for(Some(id)).is_some_and(|step| step.finished) {
+            self.pass_replayed();
+        }
         let bundle_ends_at = self.work.bundle_ends_at();
         if self.end_step(id) {
             // The bundle's last task writes for all, unless it takes too long.

@@ -15,8 +15,8 @@ from importlib.machinery import ExtensionFileLoader
 from typing import TYPE_CHECKING, Any
 
 from upwell._descriptors import out_of_the_way
-from upwell._native import Noise
-from upwell._process import process
+from upwell._native import Noise, Performer
+from upwell._process import attached, process
 from upwell._recording import Excuse, recall, record, site_of
 from upwell._serialization import dumps
 from upwell._worker.inputs import questions, sites
@@ -70,7 +70,8 @@ def trace(line: str) -> None:
 def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None:
     """What a replay's results are compared by, if not by themselves.
 
-    Not every actor can be saved with every reply. One whose replay shows other addresses, and no more, goes on.
+    Not every actor can be saved with every reply. One whose replay shows other addresses, and no more, goes on,
+    unless it has a cut in reserve.
     """
     actor = process.actor
     if actor is None or run.deterministic or not (digests := Noise.look_at_results(results)):
@@ -81,6 +82,7 @@ def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None
     if not run.finished:
         record(_REPLY, whole)
     elif recall(_REPLY) not in (None, (whole,)):
+        Performer(attached().session).report_doubt()
         actor.warn(
             "addresses",
             "has been recovered, and its objects have other addresses than its replies showed, by `id` or a `repr`.",

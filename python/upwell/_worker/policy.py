@@ -45,9 +45,16 @@ class CheckpointPolicy:
             actor.look_for_gpu()
         if _is_noisy(actor):
             self._snapshots.cuts.begin(is_needed=True)
-            actor.has_unsaved_noise |= not self._snapshots.cuts.cover_outputs() and actor.is_due_for_noise(run)
+            actor.has_unsaved_noise |= actor.is_due_for_noise(run)
         is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable and not self._would_flush()
         return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
+
+    def save_when_alone(self, actor: HostedActor) -> Outgoing | None:
+        """A pickle may miss something, so noise gets one only where it can have no cut."""
+        if actor.has_unsaved_noise and not actor.uses_pickles() and self._snapshots.cuts.can_be_had():
+            actor.has_unsaved_noise = False
+            return None
+        return actor.save()
 
     def _would_flush(self) -> bool:
         """A pickle flushes the actor's logs, and a restore from the cut before it would write those lines again."""
@@ -60,7 +67,7 @@ class CheckpointPolicy:
         is_noisy, locked = _is_noisy(actor), self._snapshots.locked_files
         if is_noisy and actor.background:
             self._snapshots.cuts.begin(is_needed=True)
-            is_noisy = not self._snapshots.cuts.cover_outputs()
+            is_noisy = actor.is_due_for_noise(run) and not self._snapshots.cuts.can_be_had()
         return bool(
             needs_pickle
             or actor.settings.checkpoint == "every_call"
@@ -78,4 +85,4 @@ class CheckpointPolicy:
 
 def _is_noisy(actor: HostedActor) -> bool:
     """Since it was last asked."""
-    return _take_noise() | actor.needs_saving_for_finalizers()
+    return _take_noise() | actor.asks_who_it_is | actor.needs_saving_for_finalizers()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import functools
 import os
 import pickle
 import sys
@@ -123,7 +124,7 @@ class Worker:
                 self._checkpoint(actor, order)
             elif order is None:
                 assert actor is not None and actor.overlap is not None
-                actor.overlap.release_reply(actor.save)
+                actor.overlap.release_reply(functools.partial(self.policy.save_when_alone, actor))
             else:
                 self._clean_up()
                 os._exit(0)

@@ -1,5 +1,4 @@
-# Bug F12: open, now and then.
-# Symptom: "orders: got [0, 1, 2, 3, 4, 0, 1, 2, 3, 4], expected"
+# Bug F12: fixed.
 """A task sends a robot five orders over a bare socket, whose answers a second thread reads. It closes that, and
 loses its node before any call. Its replay sends them again. Right: the robot gets each once."""
 
@@ -10,6 +9,8 @@ import socket
 import socketserver
 import threading
 
+pause = Pause(DIR)
+
 
 @ray.remote
 def control(address):
@@ -18,7 +19,7 @@ def control(address):
             connection.sendall(b"%d\n" % number)
             (reader := threading.Thread(target=replies.readline)).start()
             reader.join()
-    time.sleep(3)
+    pause()
 
 
 def main():
@@ -32,10 +33,7 @@ def main():
     orders, server = [], socketserver.ThreadingTCPServer(("127.0.0.1", 0), Robot)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     task = control.remote(server.server_address)
-    node = node_of("tasks", "control")
-    assert until(lambda: len(orders) == 5)
-    time.sleep(0.5)
-    kill(node)
+    pause.kill_node()
     return differs("orders", outcome(task) or orders, [*range(5)])
 
 

@@ -1,5 +1,4 @@
-# Bug R87: open.
-# Symptom: "got ProgrammingError"
+# Bug R87: fixed.
 """A task's pool keeps a SQLite connection under each thread's name. In a replay a piece of work is told the name that
 it first had, on another thread, and that one's connection is refused. The task should get its answer."""
 

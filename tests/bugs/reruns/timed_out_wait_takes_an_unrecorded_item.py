@@ -1,5 +1,4 @@
-# Bug R71: open.
-# Symptom: "got GetTimeoutError"
+# Bug R71: fixed.
 """A task's own loop polls for items that come in a way that is not recorded, with a timeout. In its replay they come
 sooner. A wait that had timed out takes one, and is told that it has timed out again. The task should get them all."""
 

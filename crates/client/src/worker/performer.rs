@@ -150,6 +150,15 @@ impl Performer<'_> {
         self.say(Op::Unsure)
     }
 
+    /// As [`Op::Unsure`], within the thread's step.
+    pub fn report_doubt(self) -> Result<(), Error> {
+        let mut state = self.0.author.exchange.open()?;
+        if let Some(step) = state.session.within(self.0.author.contexts.get()) {
+            state.speak().tell(Some(step), Op::Unsure);
+        }
+        Ok(())
+    }
+
     /// Says that the replay of the thread's step is not faithful. Does nothing if the thread acts for no step.
     pub fn report_divergence(self, reason: String) -> Result<(), Error> {
         let mut state = self.0.author.exchange.open()?;

@@ -7,6 +7,7 @@ mod engine;
 mod interruptions;
 mod libraries;
 mod paths;
+mod secrets;
 mod side_stack;
 mod signals;
 mod stubs;
@@ -18,6 +19,7 @@ mod trap;
 mod vdso;
 
 pub use self::interruptions::resume_wait;
+pub use self::secrets::{note_secret, take_secret, watch_for_secrets};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 

@@ -63,6 +63,7 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
 }
 
 fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcome {
+    super::secrets::look_at(call);
     let answer = match call.number {
         libc::SYS_rt_sigreturn => {
             signals::before_return(stack);

@@ -131,6 +131,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         Function::Generator => MADE_NOISE,
         _ => return,
     };
+    upwell_interpose::note_secret();
     if !counts() {
         deeds &= MAY_HAVE_POOL;
     }

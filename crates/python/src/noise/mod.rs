@@ -93,7 +93,7 @@ pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
     crate::files::await_appends();
     look_at(payload);
     net::look_at_threads(payload.py(), false)?;
-    TAKE_SAVEPOINT.get().filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(payload.py()).map(drop))
+    Noise::save_ahead(payload.py())
 }
 
 fn is_noted() -> bool {
@@ -206,6 +206,26 @@ impl Noise {
     #[staticmethod]
     fn take() -> bool {
         is_noted() && IS_NOTED.swap(false, Relaxed)
+    }
+
+    #[staticmethod]
+    fn is_noted() -> bool {
+        is_noted()
+    }
+
+    #[staticmethod]
+    fn save_ahead(py: Python) -> PyResult<()> {
+        TAKE_SAVEPOINT.get().filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(py).map(drop))
+    }
+
+    #[staticmethod]
+    fn watch_for_secrets(is_beginning: bool) {
+        upwell_interpose::watch_for_secrets(is_beginning);
+    }
+
+    #[staticmethod]
+    fn take_secret() -> bool {
+        upwell_interpose::take_secret()
     }
 
     #[staticmethod]

@@ -17,6 +17,7 @@ import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from upwell._native import Noise
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded
 from upwell._worker.inputs import disks, entropy, folders, handles, made, outside, owned, questions
@@ -187,6 +188,7 @@ class _Change:
 
     def make(self, site: int) -> Any:
         asks = self._is_exclusive or self._name in _REMOVERS  # It fails if it has been made already.
+        Noise.save_ahead()
         request = Request(site, None if self._is_move else self._path, asks=asks, changes=True)
         if owned.has_displaced():
             self._follow_displacements(is_logged=request.is_logged)

@@ -8,15 +8,20 @@ import functools
 import math
 import sys
 import time
+import weakref
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
+from upwell._process import process
 from upwell._recording import recall, record
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, sites
+from upwell._worker.inputs import branches, sites, wakeups
 from upwell._worker.inputs.sites import Author
 from upwell._worker.overlap.spawning import here
+
+_astray: weakref.WeakSet[Any] = weakref.WeakSet()
+"""The loops whose replays have gone another way."""
 
 
 def install() -> None:
@@ -70,6 +75,8 @@ def _loops_site(frame: Any, name: str) -> int | None:
     """A loop that a step runs for itself takes no turns, even if the step does."""
     is_steps = frame and branches.has_own_loop() and not (here.strand and here.strand.is_background)
     is_recorded = is_steps and not sites.is_by(frame, Author.STANDARD_LIBRARY) and Recorder.branch()
+    if _astray and sys.modules["asyncio"]._get_running_loop() in _astray:
+        return None
     return sites.at(frame, name) if is_recorded else None
 
 
@@ -270,7 +277,11 @@ def _record_asyncio(asyncio: Any) -> None:
             past or record(site, True)
             raise
         if (past or (record(site, False),))[0]:
-            raise asyncio.TimeoutError
+            if process.actor or not Noise.is_noted():
+                raise asyncio.TimeoutError
+            # What is not recorded has come sooner this time. If anything was shown since, there is a cut.
+            _astray.add(loop := asyncio.get_running_loop())
+            wakeups.abandon_script(loop)
         return value
 
     for name, replacement in ("wait", wait), ("as_completed", as_completed), ("wait_for", wait_for):

@@ -46,10 +46,15 @@ _raw = _socket.socket
 _open: dict[int, _Conversation] = {}
 """By the `id` of the socket."""
 _listeners: weakref.WeakSet[Any] = weakref.WeakSet()
+_unfollowed: weakref.WeakSet[Any] = weakref.WeakSet()
 _asked = threading.local()
 """The sockets whose numbers a wait is asking for."""
 _forker: bytes | None = None
 """The latest task or actor that has forked."""
+
+
+def after_unlogged(_frame: FrameType, /) -> None:
+    """A worker puts in its place what saves the process, since a replay would say it all again."""
 
 
 class _Wait(NamedTuple):
@@ -100,6 +105,8 @@ class _Conversation:
 
     def give_up(self, sock: Any) -> None:
         _open.pop(id(sock), None)  # Another thread may have done so.
+        if Recorder.is_recording() or self.thread != threading.get_ident():
+            _unfollowed.add(sock)
 
     def note_unrecorded_use(self) -> None:
         """If it is the first, that is a request which is logged by itself, or one that is meant to be repeated."""
@@ -541,6 +548,9 @@ def follow(cls: Any) -> None:
                     it.close(self)
             finally:
                 excused(real)(self)
+            if self in _unfollowed:
+                _unfollowed.discard(self)
+                after_unlogged(sys._getframe())
 
         return close
 

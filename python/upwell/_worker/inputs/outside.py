@@ -16,6 +16,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
+from upwell import _recording
 from upwell._native import CoveredChanges, Noise, Performer, Recorder
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
@@ -118,6 +119,8 @@ class Request:
     ) -> None:
         """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
         touch()
+        if _is_in_unrecorded_task() and Recorder.has_changes_ahead():  # Those may hold what it has now read afresh.
+            Performer(attached().session).report_doubt()
         self._site, self._path = site, path
         if markers.is_shown(path):
             Recorder.discard(site)
@@ -193,11 +196,18 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True) -
     """For the sake of a change, which may be to just one `path`. An empty one stands for a memory map."""
     global _saves
     _saves += 1
+    if _is_in_unrecorded_task():
+        Noise.save_ahead()
     has_marker = markers.note_change(path, is_done=is_done)
     if (strand := here.strand) and strand.is_background:
         with strand.turns.mutex:
             strand.record_inputs()
     Recorder.save(waits=waits, has_marker=has_marker)
+
+
+def _is_in_unrecorded_task() -> bool:
+    step = None if process.actor else _recording.step_with_unrecorded
+    return bool(step and (branch := Recorder.branch()) and branch.step == step and not _recording.has_secrets(step))
 
 
 def may_have_frozen(since: float) -> bool:

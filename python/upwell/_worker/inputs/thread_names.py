@@ -9,7 +9,7 @@ from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import process
-from upwell._recording import replayed, site_of
+from upwell._recording import note_unrecorded, recall, replayed, site_of
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import sites
 from upwell._worker.patience import WakingClock
@@ -56,7 +56,10 @@ def _record_prefix(module: Any) -> None:
 
 
 def _record_name_in_pool() -> None:
-    """A piece of work is told of the thread that it first had, unless each thread was set up for its own work."""
+    """A task is told the truth, since it may keep things under that name, and has cuts in case its replay differs.
+
+    A script has none, nor had the first release. There a piece of work is told of the thread that it first had.
+    """
     real: Any = vars(threading.Thread)["name"]
 
     def name(self: Any) -> Any:
@@ -65,11 +68,16 @@ def _record_name_in_pool() -> None:
         if not is_pooled or self.ident != threading.get_ident() or not (branch := Recorder.branch()):
             return own
         pool, initializer = queue_and_initializer(self)
-        if not frame or not _is_in_task() or not sites.is_by(frame, sites.Author.USER) or callable(initializer):
+        if not frame or not _is_in_task() or not sites.is_by(frame, sites.Author.USER):
+            return own
+        if not process.is_script:
+            note_unrecorded(branch.step)
+        if callable(initializer):
             return own
         if getattr(_told, "question", None) != (question := (branch.step, branch.id, own)):
             give_back()
-            _told.question, _told.name = question, replayed(_OF_PIECE, lambda: own)
+            _told.question = question
+            _told.name = replayed(_OF_PIECE, lambda: own) if process.is_script else (recall(_OF_PIECE) or (own,))[0]
             _take((id(pool), _told.name), is_own=_told.name == own)
         return _told.name
 

@@ -135,6 +135,11 @@ class _Order:
         self._let_go()
         self.begin(None, None)
 
+    def abandon_script(self) -> None:
+        self._script.clear()
+        self.names.clear()
+        self._let_go()
+
     def _start_gap(self) -> None:
         self._callbacks, self._woken_at, self._clock, self._has_polled = 0, time.monotonic(), WakingClock(), False
         self._others_cpu_s = _others_cpu_s() if self._script else 0.0
@@ -431,6 +436,12 @@ def _fire(timer: Any) -> None:
 
 def _order_of(loop: Any) -> _Order | None:
     return getattr(loop, "upwell_order", None)
+
+
+def abandon_script(loop: Any) -> None:
+    """For a replay that has gone another way, and would wait for wake-ups that never come."""
+    if (order := _order_of(loop)) and order.loop:
+        order.abandon_script()
 
 
 @types.coroutine

@@ -6,9 +6,10 @@ computes, for as long as the others can be asked to wait.
 
 from __future__ import annotations
 
-import io
 import platform
 import time
+
+from upwell._native import read_without_yielding
 
 _LOCK_PATIENCE_S = 0.02
 """A wait for the interpreter's lock, or for a library's own threads, looks like one for a lock that is held."""
@@ -38,5 +39,4 @@ class Activity:
 
 
 def _first_word(thread_id: int, name: str) -> bytes:
-    with io.FileIO(f"/proc/self/task/{thread_id}/{name}") as file:
-        return file.read(64).split(maxsplit=1)[0]
+    return read_without_yielding(f"/proc/self/task/{thread_id}/{name}").split(maxsplit=1)[0]

@@ -45,6 +45,7 @@ _REST_RATIO, _MAX_RUN_S = 2, 0.25
 """Between two cuts, steps may run for so many times as long as one takes, within a limit."""
 _RETRIES, _PASSING_RETRIES = 8, 64
 """Outputs wait for so many, since most of what is in the way is gone in a moment, and for more if it is sure to be."""
+_EARLY_BASES = 3
 _FAILING_SHARE = 0.05
 """Of the time, which may go on cuts that fail."""
 _LEAST_REST_S, _MAX_REST_S = 0.002, 10.0
@@ -63,6 +64,10 @@ class _LeftToHistory(Declined):
 
 class _Replaying(_LeftToHistory):
     """Its next output may be the first new one."""
+
+
+class _NotKept(_LeftToHistory):
+    """The disks are nearly full, or else the node had more for it to replay."""
 
 
 class Cuts:
@@ -119,6 +124,20 @@ class Cuts:
     def cover_outputs(self) -> bool:
         return self._attachment is not None and not self.is_refused
 
+    def can_be_had(self) -> bool:
+        """It takes one to find out."""
+        if self._attachment is not None:
+            self.begin(is_needed=True)
+            self.gate.wish_for_cut()
+            self.gate.settle(is_thorough=True)
+        return self.cover_outputs()
+
+    def take_now(self) -> None:
+        """For a thread that has come to the end of a change."""
+        self.begin(is_needed=True)
+        with unrecorded():
+            self.gate.cover(True)
+
     def _wake(self) -> None:
         with contextlib.suppress(RuntimeError):
             self._alarm.release()
@@ -139,7 +158,7 @@ class Cuts:
             return False
         if process.actor:
             return process.actor.may_have_cuts()
-        return self.task is not None and not self.task.deterministic and _recording.step_with_secrets != self.task.id
+        return self.task is not None and not self.task.deterministic and not _recording.has_secrets(self.task.id)
 
     def end_task(self) -> None:
         """Its result needs no cut."""
@@ -192,11 +211,12 @@ class Cuts:
                 with self._lock:
                     self._pause_s, began_s = 0.0, time.thread_time()
                     refusal = self._try_cut(has_chain)
-                self.is_refused, failures = refusal is not None, failures + 1 if refusal else 0
-                if refusal and failures <= _retries_after(refusal):
-                    time.sleep(_LEAST_REST_S * failures)
-                elif isinstance(refusal, _Replaying):
+                self.is_refused = refusal is not None and not isinstance(refusal, _Replaying)
+                failures = failures + self.is_refused if refusal else 0
+                if isinstance(refusal, _Replaying) or (isinstance(refusal, _NotKept) and failures <= _EARLY_BASES):
                     self._leave_to_history(0)
+                elif refusal and failures <= _retries_after(refusal):
+                    time.sleep(_LEAST_REST_S * failures)
                 elif refusal:
                     cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
                     self._leave_to_history(min(cost_s / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
@@ -320,7 +340,7 @@ class Cuts:
         link: Any = CHAIN_TAG, [pickle.dumps(header) if is_base or header != self._header else b""], state, refs
         self._header, outside.is_cut_in_reserve = header, self._is_reserve
         if not self.gate.send(link, is_base=is_base, is_reserve=self._is_reserve):
-            raise _LeftToHistory("its node has not kept the last one")
+            raise _NotKept("its node has not kept the last one")
 
     def _stop_and(self, capture: Callable[..., Any], args: tuple[Any, ...], changes: int) -> Any:
         """Returns what `capture` does, or None in a restored process."""
@@ -396,6 +416,7 @@ def _is_any_thread_in_change() -> bool:
     tops = sys._current_frames()
     for ident in _thread.get_ident(), *CoveredChanges.threads():
         tops.pop(ident, None)
-    modules = (frame.f_globals for top in tops.values() for frame, _ in traceback.walk_stack(top))
+    busy = (top for top in tops.values() if top.f_code is not Cuts.take_now.__code__)
+    modules = (frame.f_globals for top in busy for frame, _ in traceback.walk_stack(top))
     asking = (it["__name__"] for it in modules if it is vars(outside) or it.get("outside") is outside)
     return any((".inputs." in name and not name.endswith(_RUNNERS)) or ".overlap." in name for name in asking)

@@ -22,7 +22,7 @@ from upwell._process import process, thread
 from upwell._recording import excused, unrecorded
 from upwell._worker.checkpoints import contents, own_files
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import changes, commands, large_files, locations, made, native_reads
+from upwell._worker.inputs import changes, commands, conversations, large_files, locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, scratch, signals, substitutes
 from upwell._worker.snapshots.cuts import Cuts
@@ -91,6 +91,7 @@ class Snapshotter:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
             changes.before_removal = self._take_before_removal
+            conversations.after_unlogged = self._save_soon
             commands.after_exit = self._consider_lost_files
             Noise.ahead_of_outputs(self._take_for_noise)
             Noise.after_threads(self._consider_threads)
@@ -281,7 +282,7 @@ class Snapshotter:
             return
         if self.obstacle() or Recorder.is_replaying():
             return
-        if is_task_or_script() and run.id in (_recording.step_with_secrets, _recording.step_with_unrecorded):
+        if is_task_or_script() and _recording.has_secrets(run.id):
             return
         self._is_for_noise, began_s = True, time.monotonic()
         try:
@@ -332,6 +333,14 @@ class Snapshotter:
         if self.locked_files.has_let_go() or self.locked_files.has_taken_back():
             Noise.note()  # If there is no savepoint, an image goes with the reply.
             moments.at_next(frame, take)
+
+    def _save_soon(self, frame: FrameType, /) -> None:
+        """For something that has been done, and that no replay must do again."""
+        run, is_main = thread.run, threading.current_thread() is threading.main_thread()
+        Noise.note()
+        if run and is_main and not self.cuts.cover_outputs() and not (self.cuts.task and threading.active_count() > 1):
+            return moments.at_next(frame, lambda: self._take_after_update(run))
+        self.cuts.take_now()
 
     def _take_after_update(self, run: Run) -> None:
         if thread.run is run:

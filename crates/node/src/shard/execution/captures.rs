@@ -14,6 +14,8 @@ use crate::shard::upkeep::Keeper;
 
 /// So many workers in a row may die in loading a checkpoint before it is blamed.
 const DOUBTFUL_DEATHS: u32 = 2;
+/// The history behind a chain may not repeat itself, so that is given up far less readily.
+const DOUBTFUL_DEATHS_ON_CHAIN: u32 = 16;
 
 pub(crate) fn begin(cx: &Context, ledger: &Ledger, executor: &mut Executor, worker: SessionId, task: Option<TaskId>) {
     let point = match task {
@@ -163,7 +165,9 @@ pub(crate) fn handle_failure(
 /// The same for a worker that has died. One that has not said so may have been killed from outside.
 pub(super) fn handle_crash(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, worker: SessionId) -> bool {
     let job = being_restored(executor, worker).and_then(|job| ledger.tables().job(job));
-    let is_to_blame = executor.testimony.is_dying(worker) || job.is_some_and(|job| job.crashes() >= DOUBTFUL_DEATHS);
+    let most =
+        if job.is_some_and(|job| job.current_chain().is_some()) { DOUBTFUL_DEATHS_ON_CHAIN } else { DOUBTFUL_DEATHS };
+    let is_to_blame = executor.testimony.is_dying(worker) || job.is_some_and(|job| job.crashes() >= most);
     is_to_blame && handle_failure(cx, ledger, executor, worker)
 }
 

@@ -293,6 +293,11 @@ impl Desk<'_> {
             }
             Op::Begin => self.executor.handle_begin(id.session, reader.task),
             Op::Dying => self.executor.testimony.handle_dying(id.session, reader.task),
+            Op::Unsure if reader.task.is_some() => {
+                if matches!(by, By::Step { step, .. } if cuts::turn_to_reserve(cx, self.ledger, step.job)) {
+                    self.end_process(asker);
+                }
+            }
             Op::Unsure => {
                 if let Some(host) = self.executor.host_on(id.session) {
                     host.is_unsure = true;

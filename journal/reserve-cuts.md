@@ -1,0 +1,42 @@
+# A cut in reserve
+
+**Problem.** [A cut goes with each output](state-with-outputs.md), unless it is refused. It was refused for any connection, and whenever a thread was changing the outside. The output then left, and the actor died if its replay differed.
+To take those cuts anyway would have broken what a replay does well: it makes a connection again, and it settles a change that was under way. A restore resets the one, and may repeat the other.
+
+Tasks that read a clock in `unrecorded` had the opposite trouble. A savepoint would have cured their repeated calls, but their next attempt has been promised to read afresh.
+
+**Decision.** Keep both, in an order. Such a cut is logged as ever, but marked. The job is replayed first, and goes on from the cut only once that replay has differed. So what was right stays as it was, and a death becomes at worst a reset connection.
+
+| Option | Why not |
+|---|---|
+| Hold the output until nothing is in the way | An actor that keeps a connection would hang |
+| Restore the last good cut, and replay from there | It needs a place in every thread's tape and in the turns, at a moment that the threads did not choose |
+| Take the imperfect cut only after noise | A race inside a library makes none |
+| Chains for plain actors' noise too | One noisy call would cost every later one, and a doomed call cannot be taken out of a chain. Their savepoints [became deltas](checkpoints-that-keep-up.md) instead |
+
+## How
+
+- A chain's *standing* is current, in reserve or behind (`store/src/tables/cuts.rs`). A replay that makes a new call, item or reply leaves it behind. The store sees to that, since the replaying worker knows nothing of it.
+- The node turns to the reserve where it used to end the actor, warn or guess. So it does at any call or `put` that is not in the history while some of that is left, since to admit it would spoil the reserve.
+- A worker may ask for that too: before it makes a change that is not in the log while logged ones are unread.
+- A logged change takes a cut as it begins and as it ends. An append or a change of names that is restored from the first looks whether it has been made, as a replay would.
+
+## Cuts that the engine itself lost
+
+`UPWELL_TRACE_NOISE` now names each refusal. It showed the first two. The others were found by reading, after storms of kills had ended actors.
+
+- The monitor of turns reads `/proc` every millisecond. It let go of the interpreter just while it had a file open, so that was when a cut got in, and was refused, many times in a row. It now keeps the interpreter.
+- A replayed reply was held for a cut, which the node could not keep until it had compared that reply. The refusal opened the gate for twenty times the cost of a base.
+- An ordinary image let out all that was held as it began, and left the chain behind until it was written. Now the image gives way.
+- Two kills in a row during a restore were blamed on the chain. It now takes sixteen.
+
+A request of the image's writer could also overtake a held `put` that it named. The node then ended the worker, for an ID that "has been named before".
+
+## A wrong step: secrets
+
+At first every task that had used `unrecorded` got cuts. But the documents tell users to read passwords there, and a cut has all of memory: [X97](bugs/X97-secret-in-a-savepoint.md)'s program failed.
+Now the net watches the block. A task is saved only if that made no system call but for clocks, sleeps and memory, or if it says `saves=True`. What a program forbids us to store cannot be recovered.
+
+## Left
+
+A request that was in flight at a reserve cut raises its client's connection error. A thread that was between a change's save and the change itself, as another's output was cut, may make it twice. Submitted scripts have no cuts.
