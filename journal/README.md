@@ -29,7 +29,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
-[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
+[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [one base for siblings](shared-bases.md) · [recomputing without a storm](recovery-lane.md)
 
 **Scheduling.** [Who runs next](who-runs-next.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
@@ -294,14 +294,14 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O425](bugs/O425-hook-meets-the-old-server.md): a restoring hook meets the server that its actor had started. **Still open, in whole or in part.**
 - [O295](bugs/O295-slurm-node-killed-as-it-starts.md): under Slurm, a node that was killed as it started was not started again.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
-- [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice. **Still open, in whole or in part.**
+- [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice.
 - [R3](bugs/R3-result-of-another-call.md): a re-run was silently given the result of a different call.
 - [R4](bugs/R4-seeds-ignored.md): seeds were ignored, and random numbers repeated.
 - [R5](bugs/R5-half-replayed-world.md): a re-run saw a world that was half replayed and half live.
 - [R6](bugs/R6-stand-ins-change-python.md): stand-ins changed correct Python, with no fault.
 - [R7](bugs/R7-lapsed-session.md): a lapsed exclusive session changed a reply that had been read.
 - [R8](bugs/R8-actor-dies-of-its-replay.md): an actor died for good when its replay differed. **Still open, in whole or in part.**
-- [R9](bugs/R9-open-call-or-stream-ended.md): an open call or a generator that differed was ended. **Still open, in whole or in part.**
+- [R9](bugs/R9-open-call-or-stream-ended.md): an open call or a generator that differed was ended.
 - [R10](bugs/R10-retry-given-fatal-input.md): a task's only retry was fed the input that had killed it.
 - [R11](bugs/R11-arguments-put-off-the-image.md): large arguments put off an actor's first image for ever.
 - [R20](bugs/R20-actor-reports-on-its-process.md): an actor that reported on its own process died at its first recovery.
@@ -313,7 +313,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R50](bugs/R50-call-site-differs-between-workers.md): a re-run applied its calls twice if only one of its workers had ever mapped a file.
 - [R65](bugs/R65-calls-hand-work-to-a-threads-loop.md): an actor whose calls handed work to a thread's event loop died in its replay.
 - [R70](bugs/R70-many-wake-ups-at-once.md): a task whose own loop had thousands of coroutines took minutes, with no failure.
-- [R71](bugs/R71-timed-out-read-loses-its-item.md): a read that had timed out took an item in its replay, and dropped it. **Still open, in whole or in part.**
+- [R71](bugs/R71-timed-out-read-loses-its-item.md): a read that had timed out took an item in its replay, and dropped it.
 - [R72](bugs/R72-re-entrant-loop-hangs.md): a replay hung once its loop had been made re-entrant.
 - [R73](bugs/R73-polling-loop-stalls-its-replay.md): a replay stood still for seconds in each call that had polled.
 - [R74](bugs/R74-loops-alarm-taken-for-input.md): an actor was ended because its own loop had read less of its alarm.
@@ -324,7 +324,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R83](bugs/R83-sleeps-that-are-not-recorded.md): an actor with threads died in its replay if it had polled inside `unrecorded`.
 - [R85](bugs/R85-interrupt-left-a-lock-held.md): an interrupt left a lock held for good, with no failure at all.
 - [R86](bugs/R86-told-of-an-event-that-was-not-set.md): a replay was told that an event was set, and it never was.
-- [R87](bugs/R87-threads-name-as-a-key.md): a replay's work used what belonged to another thread. **Still open, in whole or in part.**
+- [R87](bugs/R87-threads-name-as-a-key.md): a replay's work used what belonged to another thread.
 - [R96](bugs/R96-harmless-calls-each-saved.md): harmless calls each waited for an image.
 - [R110](bugs/R110-new-seed-ahead-of-anothers-call.md): an async actor was given a new seed ahead of a call that rested on the old one.
 - [R111](bugs/R111-method-that-locks-ran-without-turns.md): a threaded actor died in its replay because its method took a lock.
@@ -393,7 +393,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
 - [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out. **Still open, in whole or in part.**
 - [U140](bugs/U140-stale-promise-stops-recovery.md): a promise from a later version stopped a recovery for ever.
-- [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image. **Still open, in whole or in part.**
+- [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image.
 - [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.
 - [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done.
 - [X1](bugs/X1-working-directory.md): files in the working directory were run as code.
