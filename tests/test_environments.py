@@ -187,6 +187,21 @@ def test_libraries_are_told_how_many_cores_their_task_has(monkeypatch):
     assert upwell.get(threads.options(num_cpus=2.5).remote("and a child's")) == ["2", "1"]
 
 
+def test_numpy_and_pytorch_have_the_threads_that_were_reserved_or_asked_for(monkeypatch):
+    @upwell.remote
+    def threads():
+        import threadpoolctl
+
+        blas = next(pool for pool in threadpoolctl.threadpool_info() if pool["user_api"] == "blas")
+        return blas["num_threads"], __import__("torch").get_num_threads()
+
+    for name in "OMP", "OPENBLAS", "MKL":
+        monkeypatch.delenv(f"{name}_NUM_THREADS", raising=False)
+    upwell.init(num_cpus=4)
+    options = [{"num_cpus": 4}, {}, {"runtime_env": {"env_vars": {"OMP_NUM_THREADS": "2"}}}]
+    assert [upwell.get(threads.options(**each).remote()) for each in options] == [(4, 4), (1, 1), (2, 2)]
+
+
 def test_a_function_keeps_one_copy_of_a_module_however_many_environments_its_node_has_seen(tmp_path):
     (tmp_path / "things.py").write_text("class Thing: pass")
     (tmp_path / "program.py").write_text(

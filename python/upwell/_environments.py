@@ -59,7 +59,7 @@ def extend(parent: Environment, runtime_env: dict[str, Any], attachment: Attachm
 def tenant_of(program: Program) -> tuple[int, int]:
     """Which workers may run the program's code: those that have run no other's, and were started with its variables."""
     variables = program.environment.env_vars
-    traits = program.job, program.environment.key, program.mark
+    traits = program.job, program.environment.key, program.mark, program.cores  # Libraries count their cores once.
     tenant = _key_of((*traits, program.edition) if program.edition else traits)
     return tenant, _key_of(sorted(variables.items())) if variables else 0
 

@@ -20,7 +20,7 @@ from typing import NoReturn
 
 from upwell import _launch, _native
 from upwell._descriptors import out_of_the_way
-from upwell._worker import classes, exits, inputs, leftovers, lineage, noise, randomness
+from upwell._worker import classes, cores, exits, inputs, leftovers, lineage, noise, randomness
 from upwell._worker.checkpoints import origins, segments
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
@@ -136,9 +136,7 @@ def _offer_to_die_first() -> None:
 
 
 def preload() -> None:
-    # One worker is meant for one core, and libraries read this as they load.
-    os.environ.setdefault("OMP_NUM_THREADS", "1")
-    with contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
+    with cores.without_threads(), contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
         importlib.import_module("numpy.random")
     exits.install()
     leftovers.install()

@@ -12,7 +12,7 @@ from upwell._worker.inputs import own_modules
 if TYPE_CHECKING:
     from upwell._process import Program, Sources
 
-_ENGINES_OWN = frozenset({"pathspec"})
+_ENGINES_OWN = frozenset({"pathspec", "threadpoolctl"})
 
 _base: set[str] = set()
 """The packages with which every worker begins."""

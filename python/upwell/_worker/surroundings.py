@@ -12,15 +12,11 @@ from upwell._code import planters
 from upwell._marks import Mark
 from upwell._native import Performer
 from upwell._process import Attachment, Package, process
-from upwell._worker import gpus
+from upwell._worker import cores, gpus
 from upwell._worker.freshness import Preloaded
 from upwell._worker.inputs import own_modules
 from upwell._worker.templates import Origin, expand, is_set_later
 from upwell.exceptions import RuntimeEnvSetupError
-
-_THREADS = "OMP_NUM_THREADS"
-# Read as the template starts, before it sets a default.
-_NODES_THREADS = os.environ.get(_THREADS)
 
 
 class Outdated(Exception):
@@ -41,8 +37,7 @@ class Surroundings:
         else:
             self._enter_first(attachment, path)
         own_modules.enter(attachment)
-        if _THREADS not in program.environment.env_vars:
-            os.environ[_THREADS] = _NODES_THREADS or str(program.cores)
+        cores.use(program)
         self.token = program.token
 
     def _enter_first(self, attachment: Attachment, path: list[str]) -> None:

@@ -26,10 +26,8 @@ use crate::os::threads::{self, Joined, Priority};
 const REQUESTS_PER_WRITE: usize = 256;
 /// Workers give way to the node, but are not starved by whatever else the machine runs.
 const WORKER_NICENESS: i32 = 10;
-/// A replay must see the same order in sets, and a worker has one core however many the machine has.
-/// The worker sets `OMP_NUM_THREADS` itself, by the cores of its job.
-pub const WORKER_ENVIRONMENT: [(&str, &str); 3] =
-    [("PYTHONHASHSEED", "0"), ("OPENBLAS_NUM_THREADS", "1"), ("MKL_NUM_THREADS", "1")];
+/// A replay must see the same order in sets.
+pub const WORKER_ENVIRONMENT: [(&str, &str); 1] = [("PYTHONHASHSEED", "0")];
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// How long to wait for any worker before asking again. It doubles while none comes.
