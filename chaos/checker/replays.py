@@ -30,7 +30,7 @@ def check(history: History) -> Iterator[Violation]:
     for client, notes in history.notes.items():
         for warnings in (note["warnings"] for note in notes if note["is"] == "warned"):
             for key, text in warnings.items():
-                if key not in EARNED:
+                if key not in EARNED and not key.startswith("waiting:"):  # Those are about nodes, not code.
                     yield Violation(
                         "replay", "a warning about code that should recover exactly", f"{client}, {key}: {text}"
                     )

@@ -70,6 +70,8 @@ pub enum Input {
 
     /// Answers one [`Output::StartWorker`].
     WorkerStarted(SessionId, Variables),
+    /// Why workers that were asked for do not come. It is repeated while that lasts.
+    NoWorkers(String),
     DriverArrived {
         session: SessionId,
         resume: Option<CallerId>,

@@ -168,6 +168,9 @@ impl Node {
             Input::WorkerStarted(session, variables) => {
                 self.shards.admit_worker(now, &mut self.commons, session, variables)
             }
+            Input::NoWorkers(reason) => {
+                self.with_shard(now, self.id().shard(), |shard, cx| shard.handle_no_workers(cx, &reason))
+            }
             Input::DriverArrived { session, resume } => {
                 self.shards.admit_driver(now, &mut self.commons, session, resume)
             }

@@ -116,6 +116,13 @@ impl Pool {
         starts
     }
 
+    /// Returns whether there were any.
+    pub fn retire_idle(&mut self) -> bool {
+        self.idle.iter().for_each(|session| _ = self.workers.remove(session));
+        self.replaced.extend(self.idle.drain(..));
+        !self.replaced.is_empty()
+    }
+
     /// The next worker to stop if it stays idle. The spare ones are never stopped, since they would be started again.
     fn surplus(&self) -> Option<SessionId> {
         if self.idle.len() <= self.warm.max(SPARE_PROCESSES) {

@@ -70,7 +70,8 @@ def _run(script: list[str], cluster: Cluster, logbook: Logbook) -> int:
 def _warnings(cluster: Cluster, drivers: set[str]) -> dict[str, str]:
     with upwell.init(cluster.address):
         lists = [attached().session.list_warnings(driver) for driver in drivers]
-    return {key: text for each in lists if not isinstance(each, Failure) for key, text in each}
+    warnings = (warning for each in lists if not isinstance(each, Failure) for warning in each)
+    return {key: text for key, text in warnings if not key.startswith("waiting:")}
 
 
 def main(arguments: list[str]) -> int:

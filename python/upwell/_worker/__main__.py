@@ -32,6 +32,8 @@ _SIGNAL_CHECK_S = 2.0
 _REPORT = struct.Struct("<iii")
 """A worker's PID, the descriptor whose pipe is enclosed or else `_ENDED`, and its wait status."""
 _ENDED = 0
+_NOT_FORKED = -1
+"""In place of `_ENDED`, with no PID and the error's number."""
 
 
 def main() -> None:
@@ -62,7 +64,7 @@ def main() -> None:
         _native.Leftovers.outlive_parent()
     while (keys := _await_requests(control, others, surroundings, variables)) is not None:
         for origin in others.poll(keys) if others else [Origin(key, has_variables=True) for key in keys]:
-            if not _fork():
+            if not _fork(reports):
                 if others:
                     others.close(origin)
                 else:
@@ -151,12 +153,13 @@ def preload() -> None:
     gc.freeze()
 
 
-def _fork() -> int:
+def _fork(reports: int) -> int:
     while True:
         try:
             return os.fork()
         except OSError as error:
-            print(f"upwell: cannot start a worker yet: {error}", file=sys.stderr)
+            with contextlib.suppress(OSError):  # It has no node.
+                os.write(reports, _REPORT.pack(0, _NOT_FORKED, error.errno))
             time.sleep(_FORK_RETRY_S)
 
 

@@ -486,6 +486,12 @@ impl Shard {
         self.executor.staffing.local.expect_group(now, group, patience);
     }
 
+    pub fn handle_no_workers(&mut self, cx: &mut Context, reason: &str) {
+        if !self.executor.staffing.retire_idle_workers() {
+            self.placer.starvation.handle_no_workers(cx, &mut self.ledger, &self.executor, reason);
+        }
+    }
+
     pub fn handle_late(&mut self, now: Time, driver: CallerId, function: String) {
         self.throttle.handle_late(now, self.ledger.tables().unfinished(), driver, function);
     }

@@ -25,6 +25,8 @@ const READ_BYTES: usize = 64 << 10;
 const STDOUT: i32 = 1;
 /// In place of a descriptor's number, in a report from the template.
 const ENDED: i32 = 0;
+/// The same, with no PID and with the number of an error.
+const NOT_FORKED: i32 = -1;
 
 pub struct Consoles {
     node: NodeId,
@@ -58,6 +60,13 @@ struct Pipe {
     job: Option<Arc<Spec>>,
 }
 
+fn why_not_forked(error: i32) -> String {
+    match Errno::from_raw_os_error(error) {
+        Errno::AGAIN => "it has reached its limit of processes. Raise `ulimit -u`, or its cgroup's `pids.max`".into(),
+        error => format!("`fork` fails: {error}"),
+    }
+}
+
 impl Consoles {
     pub fn new(node: NodeId, registry: &Registry) -> io::Result<Self> {
         let (workers, pipes, unfinished) = Default::default();
@@ -85,6 +94,7 @@ impl Consoles {
                 [0, 4, 8].map(|at| i32::from_le_bytes([0, 1, 2, 3].map(|it| report[at + it])));
             match pipe.flatten() {
                 _ if descriptor == ENDED => ends.push((pid as u32, ExitStatus::from_raw(status))),
+                _ if descriptor == NOT_FORKED => inbox.push(Input::NoWorkers(why_not_forked(status))),
                 Some(end) => self.add(Pipe { pid: pid as u32, descriptor, end, line: Vec::new(), job: None }),
                 None => warn!("the output of worker {pid} is lost, since this node has too many open files"),
             }

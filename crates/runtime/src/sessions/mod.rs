@@ -4,6 +4,7 @@ mod acceptor;
 mod consoles;
 pub mod crowding;
 mod deaths;
+mod descriptors;
 mod favours;
 mod holdings;
 mod outbox;
@@ -362,6 +363,7 @@ impl Sessions {
         }
         self.deaths.poll(now, blobs, inbox);
         self.template.poll(now);
+        self.template.obstacle.take().into_iter().for_each(|reason| inbox.push(Input::NoWorkers(reason)));
         if let Some(reports) = self.template.new_reports.take() {
             self.consoles.listen_to(reports);
         }

@@ -4,7 +4,7 @@
 //! The worker then connects by itself, to the socket named in `UPWELL_SOCKET`.
 //! What comes back on the first socket is for [`super::consoles`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::os::unix::{net::UnixStream, process::CommandExt};
@@ -16,8 +16,9 @@ use rustix::net::SendFlags;
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 use tracing::warn;
 use upwell_link::leftovers;
-use upwell_protocol::{Duration, Time, Variables};
+use upwell_protocol::{Duration, Time, Variables, earliest};
 
+use super::descriptors;
 use crate::mailbox::{Event, Mailbox};
 use crate::os::process::Process;
 use crate::os::threads::{self, Joined, Priority};
@@ -28,6 +29,10 @@ const REQUESTS_PER_WRITE: usize = 256;
 const WORKER_NICENESS: i32 = 10;
 /// A replay must see the same order in sets.
 pub const WORKER_ENVIRONMENT: [(&str, &str); 1] = [("PYTHONHASHSEED", "0")];
+/// How often open files are counted while there are too many for another worker.
+const RECOUNT_GAP: Duration = Duration::from_millis(100);
+/// A count holds for at most this many workers, since other files are opened too.
+const WORKERS_PER_COUNT: usize = 32;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// How long to wait for any worker before asking again. It doubles while none comes.
@@ -45,6 +50,13 @@ pub struct Template {
     pub new_reports: Option<UnixStream>,
     /// Workers that the node has asked for and not yet got.
     owed: BTreeMap<Variables, usize>,
+    /// Those that it has too few descriptors for, and that the template has not been asked for.
+    withheld: VecDeque<Variables>,
+    /// How many more may be asked for before open files are counted again.
+    allowance: usize,
+    recount_at: Time,
+    /// Why workers do not come, for whoever tells the node.
+    pub obstacle: Option<String>,
     /// When to start the template or, if it is running, to ask again.
     retry_at: Time,
     pause: Duration,
@@ -68,6 +80,10 @@ impl Template {
             running: None,
             new_reports: None,
             owed: BTreeMap::new(),
+            withheld: VecDeque::new(),
+            allowance: 0,
+            recount_at: Time::default(),
+            obstacle: None,
             retry_at,
             pause,
             patience,
@@ -75,6 +91,33 @@ impl Template {
     }
 
     pub fn fork(&mut self, now: Time, variables: Variables) {
+        self.withheld.push_back(variables);
+        self.fork_allowed(now);
+    }
+
+    fn fork_allowed(&mut self, now: Time) {
+        while let Some(&variables) = self.withheld.front().filter(|_| self.recount_at <= now) {
+            if self.allowance == 0 {
+                let room = descriptors::room_for_workers();
+                self.allowance = room.saturating_sub(self.owed.values().sum()).min(WORKERS_PER_COUNT);
+                if room == 0 {
+                    self.obstacle = Some(format!(
+                        "it is near its limit of {} open files, and each worker takes four. Raise `ulimit -Hn` for the node",
+                        descriptors::limit()
+                    ));
+                }
+            }
+            if self.allowance == 0 {
+                self.recount_at = now + RECOUNT_GAP;
+                return;
+            }
+            self.allowance -= 1;
+            self.withheld.pop_front();
+            self.ask_for(now, variables);
+        }
+    }
+
+    fn ask_for(&mut self, now: Time, variables: Variables) {
         let is_first = self.owed.is_empty();
         *self.owed.entry(variables).or_default() += 1;
         if let Some(running) = &self.running {
@@ -100,16 +143,24 @@ impl Template {
     pub fn ended(&mut self, now: Time, how: &str) {
         warn!("the workers' template {:?} {how}; trying again in {:?}", self.command, self.pause);
         self.running = None;
+        if self.pause == LONGEST_PAUSE {
+            self.obstacle = Some(format!("the Python that forks them {how}. The node's log may say why"));
+        }
         self.retry_at = now + self.pause;
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);
     }
 
     pub fn deadline(&self) -> Option<Time> {
+        earliest([self.retries_at(), self.withheld.front().map(|_| self.recount_at)])
+    }
+
+    fn retries_at(&self) -> Option<Time> {
         (self.running.is_none() || !self.owed.is_empty()).then_some(self.retry_at)
     }
 
     pub fn poll(&mut self, now: Time) {
-        if self.deadline().is_none_or(|deadline| now < deadline) {
+        self.fork_allowed(now);
+        if self.retries_at().is_none_or(|deadline| now < deadline) {
             return;
         }
         let running = match self.running.take() {
@@ -117,6 +168,7 @@ impl Template {
                 if self.patience >= NOTABLE_PATIENCE {
                     let count: usize = self.owed.values().sum();
                     warn!("{count} worker(s) did not connect within {:?}; asking again", self.patience);
+                    self.obstacle = Some("none that it has asked for has come. The node's log may say why".into());
                 }
                 self.patience = (self.patience * 2).min(LONGEST_PATIENCE);
                 running

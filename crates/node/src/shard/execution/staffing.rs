@@ -79,6 +79,15 @@ impl Staffing {
         self.release(job);
     }
 
+    pub fn unstaffed(&self) -> &[TaskId] {
+        &self.unstaffed
+    }
+
+    /// Makes room for the workers that jobs are waiting for. Returns whether any will go.
+    pub fn retire_idle_workers(&mut self) -> bool {
+        !self.unstaffed.is_empty() && self.pool.retire_idle()
+    }
+
     pub fn take_unstaffed(&mut self) -> Vec<TaskId> {
         std::mem::take(&mut self.unstaffed)
     }

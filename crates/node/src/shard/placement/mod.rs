@@ -11,6 +11,7 @@ mod starvation;
 mod surveys;
 pub(crate) mod suspension;
 mod ticket;
+mod waiting;
 
 pub(crate) use self::demand::{arrival_of, is_pinned, mobility_of, shape_of};
 pub(crate) use self::drain::Drain;

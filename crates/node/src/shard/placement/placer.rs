@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use upwell_protocol::session::Notice;
 use upwell_protocol::{
     BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Line, NodeId, NodeInfo, Outlook, Overdue, Peer,
     Placement, PlacementMessage, Resources, Shape, ShardId, Spec, TaskId, Time, Want, WhenBusy, earliest,
@@ -14,6 +13,7 @@ use upwell_store::tables::{Job, MoveReason, Record, Tables};
 use super::demand::{MAX_MOVES, mobility_of, shape_of};
 use super::starvation::Starvation;
 use super::ticket::Ticket;
+use super::waiting;
 use crate::context::Context;
 use crate::shard::execution::{Executor, fallbacks};
 use crate::shard::log::Ledger;
@@ -50,7 +50,7 @@ pub(crate) struct Placer {
     followed: VecDeque<BlobId>,
     last_spread: Option<NodeId>,
     warned: BTreeSet<(CallerId, Resources)>,
-    starvation: Starvation,
+    pub starvation: Starvation,
 }
 
 enum Destination {
@@ -158,12 +158,12 @@ impl Placer {
                 _ = self.stranded.insert((since + grace, since, id))
             }
             Destination::Node(_) | Destination::Stranded => {
-                self.warn_if_node_is_absent(cx, job);
+                self.warn_if_node_is_absent(cx, ledger, id);
                 self.patient.push(id);
             }
             Destination::Outbound => {
-                self.warn_if_too_large(cx, job);
                 self.outbound.entry((shape_of(job), job.spec().driver)).or_default().push_back((cx.now, id));
+                self.warn_if_too_large(cx, ledger, id);
                 self.asker.hurry();
             }
             Destination::Nowhere(reason) => {
@@ -248,7 +248,8 @@ impl Placer {
         cx.view.primary(largest.id.owner()).map(|primary| primary.node)
     }
 
-    fn warn_if_node_is_absent(&mut self, cx: &mut Context, job: &Job) {
+    fn warn_if_node_is_absent(&mut self, cx: &mut Context, ledger: &mut Ledger, id: TaskId) {
+        let Some(job) = ledger.tables().job(id) else { return };
         let Spec { driver, label, .. } = job.spec();
         if let Placement::Node { node, .. } = job.demand().placement
             && is_absent(cx, node)
@@ -258,21 +259,25 @@ impl Placer {
                 "{label} may run only on node {node}, and waits for it to return. If it never will, `upwell forget {node}` \
                  makes all such work fail."
             );
-            cx.notify(*driver, Notice::Warning(text));
+            let (driver, life) = (*driver, cx.view.members[&node].info.peer.incarnation);
+            waiting::warn(cx, ledger, driver, format_args!("node {node} after {life:?}"), text);
         }
     }
 
-    fn warn_if_too_large(&mut self, cx: &mut Context, job: &Job) {
+    fn warn_if_too_large(&mut self, cx: &mut Context, ledger: &mut Ledger, id: TaskId) {
+        let Some(job) = ledger.tables().job(id) else { return };
         let (spec, Demand { resources: needs, terms, .. }) = (job.spec(), job.demand());
         let suits = terms.filter(cx.view, needs);
         let fits = |info: &NodeInfo| info.resources.covers(needs) && suits(info);
         let could_fit = cx.view.living_nodes().any(fits);
+        drop(suits);
         // The workers of those that are unfit have said what is needed.
         if !could_fit && terms.unfit.is_empty() && self.warned.insert((spec.driver, needs.clone())) {
             let (label, such) = (&spec.label, if terms.selectors.is_empty() { "" } else { " with the right labels" });
             let text =
                 format!("{label} needs {needs}, which no node{such} has. It waits for a node that does to join.");
-            cx.notify(spec.driver, Notice::Warning(text));
+            let (driver, cause) = (spec.driver, format!("a node with {needs}"));
+            waiting::warn(cx, ledger, driver, cause, text);
         }
     }
 

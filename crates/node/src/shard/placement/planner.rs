@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::session::Notice;
 use upwell_protocol::{
     CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Prospect, Resources, Time,
 };
@@ -11,6 +10,7 @@ use upwell_store::tables::{Decision, Record};
 
 use super::prospects::Prospects;
 use super::surveys::Surveys;
+use super::waiting;
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
@@ -155,7 +155,7 @@ impl Planner {
             } else if arrange(spec, &layout, &mut empty.clone()).is_none() {
                 let vacant = vec![None; layout.len()];
                 if !holds_bundles || arrange(spec, &vacant, &mut empty.clone()).is_none() {
-                    self.warn_of(cx, ledger, group, spec);
+                    self.warn_of(cx, ledger, group);
                     if was_whole {
                         self.look_later(cx.now);
                     }
@@ -178,7 +178,8 @@ impl Planner {
         self.broken = broken;
     }
 
-    fn warn_of(&mut self, cx: &mut Context, ledger: &Ledger, group: GroupId, spec: &GroupSpec) {
+    fn warn_of(&mut self, cx: &mut Context, ledger: &mut Ledger, group: GroupId) {
+        let Some(spec) = ledger.tables().job(group.task).and_then(|job| job.group()) else { return };
         let mut total = Resources::default();
         spec.bundles.iter().for_each(|bundle| total.add(&bundle.resources));
         if let Some(driver) = ledger.tables().job(group.task).map(|job| job.spec().driver)
@@ -189,7 +190,7 @@ impl Planner {
                  were idle. It waits for more to join.",
                 spec.bundles.len(),
             );
-            cx.notify(driver, Notice::Warning(text));
+            waiting::warn(cx, ledger, driver, format_args!("nodes for {total}"), text);
         }
     }
 

@@ -1,10 +1,11 @@
-//! Tells a program of its actors that find no room. Other actors may hold it for ever, which no task does.
+//! Tells a program of its jobs that get no worker, and of its actors that find no room. Other actors may hold it for ever, which no task does.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use upwell_protocol::session::Notice;
 use upwell_protocol::{CallerId, Duration, Resources, TaskId, Time};
+use upwell_store::tables::Job;
 
+use super::waiting;
 use crate::context::Context;
 use crate::shard::execution::Executor;
 use crate::shard::log::Ledger;
@@ -16,6 +17,7 @@ pub(crate) struct Starvation {
     /// When to look whether each has been given its resources.
     looks: VecDeque<(Time, TaskId)>,
     warned: BTreeSet<(CallerId, Resources)>,
+    told_why: BTreeSet<(CallerId, String)>,
 }
 
 impl Starvation {
@@ -23,7 +25,7 @@ impl Starvation {
         self.looks.push_back((now + PATIENCE, actor));
     }
 
-    pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger, executor: &Executor) {
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) {
         while let Some(&(_, id)) = self.looks.front().filter(|(at, _)| *at <= cx.now) {
             self.looks.pop_front();
             let is_staffed = executor.hosts.contains_key(&id) || executor.staffing.has_started(id);
@@ -41,7 +43,21 @@ impl Starvation {
                     spec.label,
                     PATIENCE.as_secs(),
                 );
-                cx.notify(spec.driver, Notice::Warning(text));
+                let (driver, cause) = (spec.driver, format!("room for {needs}"));
+                waiting::warn(cx, ledger, driver, cause, text);
+            }
+        }
+    }
+
+    pub fn handle_no_workers(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor, reason: &str) {
+        for id in executor.staffing.unstaffed() {
+            if let Some(spec) = ledger.tables().job(*id).map(Job::spec)
+                && self.told_why.insert((spec.driver, reason.into()))
+            {
+                let text =
+                    format!("{} waits for a worker, and node {} cannot start one: {reason}.", spec.label, cx.me());
+                let driver = spec.driver;
+                waiting::warn(cx, ledger, driver, reason, text);
             }
         }
     }
