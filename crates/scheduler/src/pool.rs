@@ -10,6 +10,8 @@ const SPARE_PROCESSES: usize = 2;
 const MAX_WARM_PROCESSES: usize = 64;
 /// With this many more idle workers than cores, none of which a task may have, the one that it gets replaces one of them.
 const MAX_EXTRA_IDLE: usize = 16;
+/// Each time that a tenant comes back for a worker that was replaced, one more is kept, up to this many.
+const MAX_REGULARS: usize = 512;
 const IDLE_LIFE: Duration = Duration::from_secs(30);
 
 pub struct Pool {
@@ -20,6 +22,9 @@ pub struct Pool {
     idle: VecDeque<SessionId>,
     /// Those that were replaced, and are to be stopped.
     replaced: Vec<SessionId>,
+    /// Whose those were, lately.
+    turned_out: VecDeque<Tenant>,
+    regulars: usize,
     /// When each was asked for, in order.
     starting: BTreeMap<Variables, VecDeque<Time>>,
     /// How many jobs have found no worker since the last [`Pool::poll_starts`].
@@ -37,8 +42,8 @@ struct Worker {
 
 impl Pool {
     pub fn new(cores: usize) -> Self {
-        let (workers, idle, replaced, starting, wanted) = Default::default();
-        Pool { warm: cores.min(MAX_WARM_PROCESSES), workers, idle, replaced, starting, wanted }
+        let (workers, idle, replaced, turned_out, regulars, starting, wanted) = Default::default();
+        Pool { warm: cores.min(MAX_WARM_PROCESSES), workers, idle, replaced, turned_out, regulars, starting, wanted }
     }
 
     pub fn add(&mut self, now: Time, session: SessionId, variables: Variables) {
@@ -78,9 +83,18 @@ impl Pool {
     pub fn claim_cold(&mut self, tenant: Tenant, since: Time) -> Option<SessionId> {
         let session = self.take_unused(tenant.variables, since)?;
         self.workers.entry(session).and_modify(|worker| worker.tenant = Some(tenant));
+        let has_idle = self.idle.iter().any(|session| self.workers[session].tenant == Some(tenant));
+        if let Some(place) = self.turned_out.iter().position(|it| *it == tenant).filter(|_| !has_idle) {
+            self.turned_out.remove(place);
+            self.regulars = (self.regulars + 1).min(MAX_REGULARS);
+        }
         let coldest = self.idle.iter().position(|session| self.workers[session].tenant.is_some());
-        if let Some(place) = coldest.filter(|place| self.idle.len() - place > self.warm + MAX_EXTRA_IDLE) {
+        if let Some(place) =
+            coldest.filter(|place| self.idle.len() - place > self.warm + MAX_EXTRA_IDLE + self.regulars)
+        {
             let replaced = self.idle[place];
+            self.turned_out.extend(self.workers[&replaced].tenant);
+            self.turned_out.drain(..self.turned_out.len().saturating_sub(MAX_REGULARS));
             self.remove(replaced);
             self.replaced.push(replaced);
         }
@@ -144,6 +158,7 @@ impl Pool {
         self.replaced.pop().or_else(|| {
             let session = self.surplus().filter(|session| self.workers[session].idle_since + IDLE_LIFE <= now)?;
             self.remove(session);
+            self.regulars = self.regulars.saturating_sub(1);
             Some(session)
         })
     }
@@ -210,6 +225,16 @@ mod tests {
         assert_eq!((pool.claim_unused(PLAIN, Time(2)), pool.poll_starts(Time(3))), (None, vec![PLAIN]));
         pool.add(Time(4), SessionId(9), PLAIN);
         assert_eq!(pool.claim_unused(PLAIN, Time(2)), Some(SessionId(9)));
+    }
+
+    #[test]
+    fn many_programs_that_take_turns_each_keep_a_worker() {
+        let (mut pool, mut forked) = (Pool::new(2), 0);
+        for program in (0..100).cycle().take(10_000) {
+            let session = claim(&mut pool, &mut forked, tenant(program));
+            pool.finish(Time(0), session);
+        }
+        assert!(forked < 200, "{forked}");
     }
 
     #[test]
