@@ -4,8 +4,7 @@ use std::cmp::Reverse;
 
 use upwell_protocol::{Bundle, GroupSpec, Layout, NodeId, NodeInfo, Resources, Strategy};
 
-/// Packing is NP-hard, and the node's loop waits for it. A search gives up after this many looks at a room.
-const MAX_LOOKS: usize = 1_000_000;
+use crate::packing::Searches;
 
 /// A node, and what it is believed to have free.
 #[derive(Clone)]
@@ -19,13 +18,18 @@ impl Room<'_> {
         self.info.peer.node
     }
 
-    fn suits(&self, bundle: &Bundle) -> bool {
+    pub(crate) fn suits(&self, bundle: &Bundle) -> bool {
         self.free.covers(&bundle.resources) && bundle.selector.matches(self.info)
     }
 }
 
 /// Takes what it chooses out of `rooms`, so that the next group is planned around it.
-pub fn arrange(spec: &GroupSpec, layout: &Layout, rooms: &mut [Room]) -> Option<Vec<(u32, NodeId)>> {
+pub fn arrange(
+    spec: &GroupSpec,
+    layout: &Layout,
+    rooms: &mut [Room],
+    searches: &mut Searches,
+) -> Option<Vec<(u32, NodeId)>> {
     let mut vacant: Vec<_> = (0..).zip(&spec.bundles).filter(|(index, _)| layout[*index as usize].is_none()).collect();
     // The hardest to place go first.
     vacant.sort_by_cached_key(|(_, bundle)| {
@@ -35,7 +39,9 @@ pub fn arrange(spec: &GroupSpec, layout: &Layout, rooms: &mut [Room]) -> Option<
     let (indices, bundles): (Vec<u32>, Vec<&Bundle>) = vacant.into_iter().unzip();
     let kept: Vec<_> = rooms.iter().map(|room| layout.iter().filter(|at| **at == Some(room.node())).count()).collect();
 
-    let packed = || one_by_one(&bundles, rooms, &kept, |count| -count).or_else(|| search(&bundles, rooms));
+    // Where all are alike, no choice was better than another.
+    let search = || bundles.windows(2).any(|pair| pair[0] != pair[1]).then(|| searches.find(&bundles, rooms))?;
+    let packed = || one_by_one(&bundles, rooms, &kept, |count| -count).or_else(search);
     let chosen = match spec.strategy {
         Strategy::StrictPack => together(&bundles, rooms, &kept),
         Strategy::Pack => together(&bundles, rooms, &kept).or_else(packed),
@@ -74,54 +80,6 @@ fn one_by_one(bundles: &[&Bundle], rooms: &[Room], kept: &[usize], rank: fn(isiz
         Some(best)
     };
     bundles.iter().map(place).collect()
-}
-
-/// Goes back on its choices, where `one_by_one` has painted itself into a corner.
-fn search(bundles: &[&Bundle], rooms: &[Room]) -> Option<Vec<usize>> {
-    // Where all are alike, no choice was better than another.
-    if bundles.windows(2).all(|pair| pair[0] == pair[1]) {
-        return None;
-    }
-    let (mut rooms, mut chosen, mut first) = (rooms.to_vec(), Vec::new(), 0);
-    let mut looks = 0;
-    while let Some(bundle) = bundles.get(chosen.len()) {
-        // Bundles that are alike go in the order of their rooms, and of rooms that are alike only the first is tried.
-        let least = chosen.last().copied().filter(|_| bundles[chosen.len() - 1] == *bundle).unwrap_or(0);
-        let mut is_new = |room: usize| {
-            looks += room - least;
-            let is_alike = |other: &Room| {
-                let has_same_labels =
-                    |it: &&Bundle| it.selector.matches(other.info) == it.selector.matches(rooms[room].info);
-                other.free == rooms[room].free && bundles.iter().all(has_same_labels)
-            };
-            !rooms[least..room].iter().any(is_alike)
-        };
-        let end = if may_fit(&bundles[chosen.len()..], &rooms) { rooms.len() } else { 0 };
-        let next = (first.max(least)..end).find(|room| rooms[*room].suits(bundle) && is_new(*room));
-        looks += rooms.len() * (bundles.len() - chosen.len());
-        match next {
-            _ if looks > MAX_LOOKS => return None,
-            Some(room) => {
-                rooms[room].free.subtract(&bundle.resources);
-                chosen.push(room);
-                first = 0;
-            }
-            None => {
-                let room = chosen.pop()?;
-                rooms[room].free.add(&bundles[chosen.len()].resources);
-                first = room + 1;
-            }
-        }
-    }
-    Some(chosen)
-}
-
-/// What is free in a room that suits none of them is of no use.
-fn may_fit(bundles: &[&Bundle], rooms: &[Room]) -> bool {
-    let (mut needed, mut free) = (Resources::default(), Resources::default());
-    bundles.iter().for_each(|bundle| needed.add(&bundle.resources));
-    rooms.iter().filter(|room| bundles.iter().any(|bundle| room.suits(bundle))).for_each(|room| free.add(&room.free));
-    free.covers(&needed)
 }
 
 /// A matching, so it succeeds whenever that is possible.
@@ -164,7 +122,7 @@ fn lodge(bundle: usize, choices: &[Vec<usize>], tenants: &mut [Option<usize>], t
 
 #[cfg(test)]
 mod tests {
-    use upwell_protocol::{Incarnation, Peer};
+    use upwell_protocol::{Duration, Incarnation, Peer, Time};
 
     use super::{Strategy::*, *};
 
@@ -181,7 +139,14 @@ mod tests {
         let mut rooms: Vec<_> = infos.iter().map(|info| Room { info, free: info.resources.clone() }).collect();
         let layout = (0..bundles.len()).map(|index| kept.get(index).copied().map(NodeId)).collect();
         let bundles = bundles.iter().map(|cpus| Bundle { resources: Resources::cpus(*cpus), ..Bundle::default() });
-        let mut chosen = arrange(&GroupSpec { strategy, bundles: bundles.collect() }, &layout, &mut rooms)?;
+        let (spec, mut searches) = (GroupSpec { strategy, bundles: bundles.collect() }, Searches::default());
+        let mut chosen = arrange(&spec, &layout, &mut rooms, &mut searches).or_else(|| {
+            while let Some(now) = searches.deadline() {
+                assert!(now - Time(0) < Duration::from_secs(10), "the search takes too long");
+                searches.poll(now);
+            }
+            arrange(&spec, &layout, &mut rooms, &mut searches)
+        })?;
         chosen.sort_unstable();
         Some(chosen.into_iter().map(|(_, node)| node.0).collect())
     }
@@ -199,6 +164,38 @@ mod tests {
         assert_eq!(nodes_for(Pack, &[3, 3, 2, 2, 2, 2], &[], &[7, 7]), Some(vec![0, 1, 0, 0, 1, 1]));
         assert!(nodes_for(Pack, &[[3; 8], [2; 8], [2; 8]].concat(), &[], &[7; 8]).is_some());
         assert_eq!(nodes_for(Pack, &[4, 4, 4, 1], &[], &[7, 7]), None);
+    }
+
+    fn draws(seed: u64) -> impl FnMut(u32) -> u32 {
+        let mut state = seed;
+        move |below| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            (state >> 33) as u32 % below
+        }
+    }
+
+    #[test]
+    fn unlike_bundles_that_just_fill_eight_nodes_are_packed() {
+        for mut draw in (0..10).map(draws) {
+            let triples = [(); 8].map(|()| [(); 3].map(|()| 400 + draw(200)));
+            let bundles = triples.map(|[a, b, c]| [a, b, c, 2_000 - a - b - c]).concat();
+            assert!(nodes_for(Pack, &bundles, &[], &[2_000; 8]).is_some());
+        }
+    }
+
+    #[test]
+    fn a_packing_is_found_whenever_there_is_one() {
+        for mut draw in (0..3_000).map(draws) {
+            let (bundles, nodes) = ([(); 7].map(|()| 2 + draw(5)), [(); 3].map(|()| 8 + draw(4)));
+            let fits = |places: &[u32]| {
+                let load =
+                    |node| bundles.iter().zip(places).filter(|(_, at)| **at == node).map(|(it, _)| it).sum::<u32>();
+                (0..3).all(|node| load(node) <= nodes[node as usize])
+            };
+            let is_possible =
+                (0..3_u32.pow(7)).any(|way| fits(&[0, 1, 2, 3, 4, 5, 6].map(|at| way / 3_u32.pow(at) % 3)));
+            assert_eq!(nodes_for(Pack, &bundles, &[], &nodes).map(|places| fits(&places)), is_possible.then_some(true));
+        }
     }
 
     #[test]

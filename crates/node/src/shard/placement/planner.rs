@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{
-    CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Prospect, Resources, Time,
+    CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Prospect, Resources, Time, earliest,
 };
-use upwell_scheduler::{MAX_DISPLACED, Room, arrange};
+use upwell_scheduler::{MAX_DISPLACED, Room, Searches, arrange};
 use upwell_store::tables::{Decision, Record};
 
 use super::prospects::Prospects;
@@ -21,6 +21,10 @@ const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// Groups that have each lost a bundle may hold the room that the others need. So of those that have lacked one for
 /// this long, all but the first give up the rest.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
+const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
+const NOT_FOUND: &str =
+    "is so tight that no way to fit it has been found yet. The search goes on. One more node would help.";
+const TOO_LARGE: &str = "would not fit the living nodes even if they were idle. It waits for more to join.";
 
 #[derive(Default)]
 pub(crate) struct Planner {
@@ -36,7 +40,10 @@ pub(crate) struct Planner {
     survey_at: Option<Time>,
     pause: Duration,
     prospects: Prospects,
-    warned: BTreeSet<(CallerId, Resources)>,
+    searches: Searches,
+    /// The groups of which it is not known yet whether they would fit an empty cluster, and since when.
+    undecided: BTreeMap<GroupId, Time>,
+    warned: BTreeSet<(CallerId, Resources, &'static str)>,
 }
 
 fn rooms<'a>(cx: &Context<'a>, free: &Map<NodeId, Resources>) -> Vec<Room<'a>> {
@@ -46,13 +53,13 @@ fn rooms<'a>(cx: &Context<'a>, free: &Map<NodeId, Resources>) -> Vec<Room<'a>> {
 }
 
 /// Whether the whole group would find room now, if it gave up the bundles that it has.
-fn fits_afresh(spec: &GroupSpec, layout: &Layout, rooms: &[Room]) -> bool {
+fn fits_afresh(spec: &GroupSpec, layout: &Layout, rooms: &[Room], searches: &mut Searches) -> bool {
     let mut rooms = rooms.to_vec();
     for (bundle, node) in spec.bundles.iter().zip(layout) {
         let own = rooms.iter_mut().filter(|room| Some(room.info.peer.node) == *node);
         own.for_each(|room| room.free.add(&bundle.resources));
     }
-    arrange(spec, &vec![None; layout.len()], &mut rooms).is_some()
+    arrange(spec, &vec![None; layout.len()], &mut rooms, searches).is_some()
 }
 
 fn lacks_room(ledger: &Ledger, group: GroupId) -> bool {
@@ -92,6 +99,9 @@ impl Planner {
     }
 
     pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger, surveys: &mut Surveys) {
+        if self.searches.poll(cx.now) {
+            self.look_later(cx.now);
+        }
         if self.survey_at.take_if(|at| *at <= cx.now).is_some() {
             self.first_stuck = self.broken.keys().copied().find(|group| self.is_stuck(cx.now, *group));
             let groups = ledger.tables().groups();
@@ -123,7 +133,7 @@ impl Planner {
 
     pub fn handle_survey(&mut self, cx: &mut Context, ledger: &mut Ledger, free: &Map<NodeId, Resources>) {
         let (mut rooms, empty) = (rooms(cx, free), rooms(cx, &Map::default()));
-        let mut broken = BTreeMap::new();
+        let (mut broken, mut undecided) = (BTreeMap::new(), BTreeMap::new());
         let mut waiting = Vec::from_iter(std::mem::take(&mut self.waiting));
         waiting.sort_by_key(|group| !ledger.tables().groups().was_whole(*group));
         self.displaced.retain(|group, it| group.owner() != ledger.shard && it.layout.len() == it.spec.bundles.len());
@@ -134,28 +144,41 @@ impl Planner {
                 // Room that another shard's displaced group is about to take is left to it. If that would not be enough
                 // for it, it holds nobody up.
                 for displaced in std::mem::take(&mut self.displaced).into_values() {
-                    match arrange(&displaced.spec, &displaced.layout, &mut rooms) {
+                    match arrange(&displaced.spec, &displaced.layout, &mut rooms, &mut self.searches) {
                         Some(nodes) => self.prospects.note_planned(&displaced.spec, &nodes),
-                        None => self.prospects.leave_room(cx, &displaced),
+                        None => self.prospects.leave_room(cx, &displaced, &mut self.searches),
                     }
                 }
             }
             let spec = ledger.tables().job(group.task).and_then(|job| job.group());
             let Some(spec) = spec.filter(|spec| groups.needs_round(group, spec)) else { continue };
             let layout = groups.layout(group, spec);
-            let in_free_room = arrange(spec, &layout, &mut rooms).inspect(|it| self.prospects.note_planned(spec, it));
-            if let Some(nodes) = in_free_room.or_else(|| self.prospects.arrange(cx, group, spec, &layout)) {
+            let in_free_room = arrange(spec, &layout, &mut rooms, &mut self.searches)
+                .inspect(|it| self.prospects.note_planned(spec, it));
+            if let Some(nodes) =
+                in_free_room.or_else(|| self.prospects.arrange(cx, group, spec, &layout, &mut self.searches))
+            {
                 ledger.commit(cx, Record::Group(group, Decision::Try(nodes)));
                 continue;
             }
             self.waiting.insert(group);
             let holds_bundles = layout.iter().any(Option::is_some);
-            if self.survey_at.is_some() && !holds_bundles {
+            let doubts = self.searches.undecided();
+            if self.survey_at.is_some() && !holds_bundles && !self.undecided.contains_key(&group) {
                 continue;
-            } else if arrange(spec, &layout, &mut empty.clone()).is_none() {
+            } else if arrange(spec, &layout, &mut empty.clone(), &mut self.searches).is_none() {
+                if self.searches.undecided() > doubts {
+                    let since = self.undecided.get(&group).copied().unwrap_or(cx.now);
+                    undecided.insert(group, since);
+                    if cx.now - since >= SEARCH_PATIENCE {
+                        self.warn_of(cx, ledger, group, NOT_FOUND);
+                    }
+                    self.look_later(cx.now);
+                    continue;
+                }
                 let vacant = vec![None; layout.len()];
-                if !holds_bundles || arrange(spec, &vacant, &mut empty.clone()).is_none() {
-                    self.warn_of(cx, ledger, group);
+                if !holds_bundles || arrange(spec, &vacant, &mut empty.clone(), &mut self.searches).is_none() {
+                    self.warn_of(cx, ledger, group, TOO_LARGE);
                     if was_whole {
                         self.look_later(cx.now);
                     }
@@ -168,33 +191,30 @@ impl Planner {
             }
             self.look_later(cx.now);
             let is_behind = || self.first_stuck.is_some_and(|first| first < group);
-            if self.is_stuck(cx.now, group) && (is_behind() || fits_afresh(spec, &layout, &rooms)) {
+            if self.is_stuck(cx.now, group) && (is_behind() || fits_afresh(spec, &layout, &rooms, &mut self.searches)) {
                 ledger.commit(cx, Record::Group(group, Decision::Yield));
             } else if holds_bundles && was_whole {
                 // One that has given room back has met no failure, so its other bundles' work must not be ended.
                 broken.insert(group, self.broken.get(&group).copied().unwrap_or(cx.now));
             }
         }
-        self.broken = broken;
+        (self.broken, self.undecided) = (broken, undecided);
+        self.searches.forget_unasked();
     }
 
-    fn warn_of(&mut self, cx: &mut Context, ledger: &mut Ledger, group: GroupId) {
+    fn warn_of(&mut self, cx: &mut Context, ledger: &mut Ledger, group: GroupId, verdict: &'static str) {
         let Some(spec) = ledger.tables().job(group.task).and_then(|job| job.group()) else { return };
         let mut total = Resources::default();
         spec.bundles.iter().for_each(|bundle| total.add(&bundle.resources));
         if let Some(driver) = ledger.tables().job(group.task).map(|job| job.spec().driver)
-            && self.warned.insert((driver, total.clone()))
+            && self.warned.insert((driver, total.clone(), verdict))
         {
-            let text = format!(
-                "A placement group of {} bundle(s), with {total} in all, would not fit the living nodes even if they \
-                 were idle. It waits for more to join.",
-                spec.bundles.len(),
-            );
-            waiting::warn(cx, ledger, driver, format_args!("nodes for {total}"), text);
+            let text = format!("A placement group of {} bundle(s), with {total} in all, {verdict}", spec.bundles.len());
+            waiting::warn(cx, ledger, driver, format_args!("{total} {verdict}"), text);
         }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.survey_at
+        earliest([self.survey_at, self.searches.deadline()])
     }
 }

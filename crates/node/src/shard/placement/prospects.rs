@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{Displaced, GroupId, GroupSpec, Layout, Map, NodeId, PlacementMessage, Prospect, ShardId, Time};
-use upwell_scheduler::{OVERDUE, Room, arrange, patience_after};
+use upwell_scheduler::{OVERDUE, Room, Searches, arrange, patience_after};
 
 use crate::context::Context;
 
@@ -36,8 +36,8 @@ impl Prospects {
     }
 
     /// Leaves another shard's displaced group the room that it could save up.
-    pub fn leave_room(&mut self, cx: &Context, displaced: &Displaced) {
-        self.take(cx, &displaced.spec, &displaced.layout, Time(0));
+    pub fn leave_room(&mut self, cx: &Context, displaced: &Displaced, searches: &mut Searches) {
+        self.take(cx, &displaced.spec, &displaced.layout, Time(0), searches);
     }
 
     /// For a group that finds no free room. Tells the nodes that it chooses to save up.
@@ -47,9 +47,10 @@ impl Prospects {
         group: GroupId,
         spec: &GroupSpec,
         layout: &Layout,
+        searches: &mut Searches,
     ) -> Option<Vec<(u32, NodeId)>> {
         let since = *self.watched_since.entry(group).or_insert(cx.now);
-        let chosen = (cx.now - since >= OVERDUE).then(|| self.take(cx, spec, layout, since))??;
+        let chosen = (cx.now - since >= OVERDUE).then(|| self.take(cx, spec, layout, since, searches))??;
         self.watched_since.insert(group, cx.now);
         for node in BTreeSet::from_iter(chosen.iter().map(|(_, node)| *node)) {
             cx.send(node, PlacementMessage::SaveUp { group, patience: patience_after(cx.now - since) });
@@ -57,7 +58,14 @@ impl Prospects {
         Some(chosen)
     }
 
-    fn take(&mut self, cx: &Context, spec: &GroupSpec, layout: &Layout, since: Time) -> Option<Vec<(u32, NodeId)>> {
+    fn take(
+        &mut self,
+        cx: &Context,
+        spec: &GroupSpec,
+        layout: &Layout,
+        since: Time,
+        searches: &mut Searches,
+    ) -> Option<Vec<(u32, NodeId)>> {
         let nodes = cx.view.working_nodes().take_while(|_| !self.nodes.is_empty()).filter(|info| info.takes_work());
         let rooms = nodes.filter_map(|info| {
             let Prospect { capacity, lasting, .. } = self.nodes.get(&info.peer.node)?;
@@ -65,7 +73,7 @@ impl Prospects {
             lasting.iter().filter(|(age, _)| *age >= cx.now - since).for_each(|(_, held)| free.subtract(held));
             Some(Room { info, free })
         });
-        arrange(spec, layout, &mut Vec::from_iter(rooms)).inspect(|chosen| self.note_planned(spec, chosen))
+        arrange(spec, layout, &mut Vec::from_iter(rooms), searches).inspect(|chosen| self.note_planned(spec, chosen))
     }
 
     pub fn note_planned(&mut self, spec: &GroupSpec, chosen: &[(u32, NodeId)]) {
