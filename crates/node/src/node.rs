@@ -332,6 +332,7 @@ impl Node {
             PlacementMessage::Prospects { shard, prospects } => {
                 self.with_shard(now, shard, |shard, _| shard.handle_prospects(prospects));
             }
+            PlacementMessage::ReportAll => self.with_shard(now, self.id().shard(), |shard, _| shard.report_all()),
             PlacementMessage::SaveUp { group, patience } => {
                 self.with_shard(now, self.id().shard(), |shard, _| shard.expect_group(now, group, patience));
             }

@@ -29,6 +29,9 @@ pub(crate) fn answer(
             global.handle_report(now, from, load, outlook);
             None
         }
+        PlacementMessage::Changes { since, load, outlook } => {
+            (!global.handle_changes(now, from, since, &load, outlook)).then_some(PlacementMessage::ReportAll)
+        }
         PlacementMessage::Overflow { ticket, wants } => {
             let grants = wants.iter().map(|want| grant(ticket, want, None)).collect();
             Some(PlacementMessage::Credit { ticket, grants })
@@ -38,13 +41,13 @@ pub(crate) fn answer(
             Some(PlacementMessage::Credit { ticket, grants })
         }
         PlacementMessage::Prospect(shard) => {
-            Some(PlacementMessage::Prospects { shard, prospects: global.prospects(now) })
+            Some(PlacementMessage::Prospects { shard, prospects: global.prospects(now, view) })
         }
         PlacementMessage::Survey { ticket, stuck, displaced } => {
             let stuck = global.first_stuck(now, stuck);
             Some(PlacementMessage::Surveyed {
                 ticket,
-                free: global.survey(),
+                free: global.survey(view),
                 stuck,
                 displaced: global.displaced(now, displaced),
             })
@@ -56,6 +59,7 @@ pub(crate) fn answer(
         PlacementMessage::Late { .. }
         | PlacementMessage::Gauged { .. }
         | PlacementMessage::Prospects { .. }
+        | PlacementMessage::ReportAll
         | PlacementMessage::SaveUp { .. }
         | PlacementMessage::Credit { .. }
         | PlacementMessage::Surveyed { .. } => None,

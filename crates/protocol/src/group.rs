@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, NodeId, ObjectId, Resources, Selector, UNIT};
+use crate::{GroupId, NodeId, Resources, Selector, UNIT};
 
 /// The node of each bundle, where it has one.
 pub type Layout = Vec<Option<NodeId>>;
@@ -52,15 +52,6 @@ pub struct Seat {
     pub group: GroupId,
     /// `None` stands for any.
     pub bundle: Option<u32>,
-}
-
-impl Resources {
-    /// Without those that are offered to placement groups' jobs alone.
-    pub fn unreserved(&self) -> Resources {
-        let is_plain = |name: &str| name.len() <= 2 * ObjectId::BYTES || !name.contains(INFIX);
-        let other = self.other.iter().filter(|(name, _)| is_plain(name));
-        Resources { cpu: self.cpu, other: other.map(|(name, amount)| (name.clone(), *amount)).collect() }
-    }
 }
 
 impl Seat {

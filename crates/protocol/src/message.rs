@@ -1,5 +1,7 @@
 //! What nodes say to each other. Any message may be lost, repeated or overtaken.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -163,6 +165,14 @@ pub enum PlacementMessage {
         group: GroupId,
         patience: Duration,
     },
+    /// From a node with many bundles: a report with only those resources that have changed since the edition `since`.
+    Changes {
+        since: u32,
+        load: Load,
+        outlook: Outlook,
+    },
+    /// Answers those, from a scheduler that does not have that edition.
+    ReportAll,
 }
 
 /// All that a global scheduler knows about a node.
@@ -177,6 +187,9 @@ pub struct Load {
     pub is_overflowing: bool,
     /// Changes whenever any resource but CPU does. There may be thousands, which are too many to compare at every turn.
     pub edition: u32,
+    /// The names of those, if the node is keeping track.
+    #[serde(skip)]
+    pub changed: Option<BTreeSet<String>>,
 }
 
 impl Load {
@@ -188,6 +201,24 @@ impl Load {
     /// Some of these have been taken or given back.
     pub fn note_change(&mut self, changed: &Resources) {
         self.edition = self.edition.wrapping_add(u32::from(!changed.other.is_empty()));
+        self.changed.iter_mut().for_each(|names| names.extend(changed.other.keys().cloned()));
+    }
+
+    /// With only the resources that have changed since the last call, if it was keeping track. From now on it is.
+    pub fn take_changes(&mut self) -> Option<Load> {
+        let names = self.changed.replace(BTreeSet::new())?;
+        Some(Load { free: self.free.among(&names), capacity: self.capacity.among(&names), changed: None, ..*self })
+    }
+
+    pub fn apply(&mut self, changes: &Load) {
+        let merge = |old: &mut Resources, new: &Resources| {
+            let mut merged = Resources { cpu: new.cpu, other: std::mem::take(&mut old.other) };
+            merged.other.extend(new.other.clone());
+            merged.drop_zeros(new);
+            merged
+        };
+        let (free, capacity) = (merge(&mut self.free, &changes.free), merge(&mut self.capacity, &changes.capacity));
+        *self = Load { free, capacity, changed: None, ..*changes };
     }
 
     pub fn grow(&mut self, more: &Resources) {

@@ -32,6 +32,12 @@ impl Resources {
         needs.other.iter().all(|(name, amount)| *amount <= self.other.get(name).copied().unwrap_or(0))
     }
 
+    /// The CPU, and the amounts with these names.
+    pub fn among<'a>(&self, names: impl IntoIterator<Item = &'a String>) -> Resources {
+        let amount = |name: &String| (name.clone(), self.other.get(name).copied().unwrap_or(0));
+        Resources { cpu: self.cpu, other: names.into_iter().map(amount).collect() }
+    }
+
     pub fn add(&mut self, more: &Resources) {
         self.add_times(more, 1);
     }

@@ -43,6 +43,8 @@ struct Account {
     outlook: Outlook,
     /// The report, plus the credit given since.
     expected: Load,
+    /// What that credit has taken of what is free.
+    credit: Resources,
     credit_ends_at: Option<Time>,
     granted_at: Time,
     /// Parcels that are on their way to the node: how many jobs, and until when.
@@ -50,6 +52,12 @@ struct Account {
 }
 
 impl Account {
+    fn forget_credit(&mut self) {
+        self.expected.free.add(&std::mem::take(&mut self.credit));
+        (self.expected.queued, self.expected.actors) = (self.reported.queued, self.reported.actors);
+        self.credit_ends_at = None;
+    }
+
     /// What is queued there, or soon will be.
     fn backlog(&self) -> u32 {
         self.expected.queued.max(self.reported.queued + self.coming.0)
@@ -73,9 +81,27 @@ impl Global {
     pub fn handle_report(&mut self, now: Time, node: NodeId, load: Load, outlook: Outlook) {
         let (granted_at, coming) = self.nodes.get(&node).map(|old| (old.granted_at, old.coming)).unwrap_or_default();
         let (expected, reported) = (load.clone(), load);
-        let account =
-            Account { expected, reported, reported_at: now, outlook, credit_ends_at: None, granted_at, coming };
+        let account = Account {
+            expected,
+            reported,
+            reported_at: now,
+            outlook,
+            credit: Resources::default(),
+            credit_ends_at: None,
+            granted_at,
+            coming,
+        };
         self.nodes.insert(node, account);
+    }
+
+    /// Returns false if they are changes to a report that it does not have.
+    pub fn handle_changes(&mut self, now: Time, node: NodeId, since: u32, changes: &Load, outlook: Outlook) -> bool {
+        let Some(account) = self.nodes.get_mut(&node).filter(|it| it.reported.edition == since) else { return false };
+        account.forget_credit();
+        account.reported.apply(changes);
+        account.expected.apply(changes);
+        (account.reported_at, account.outlook) = (now, outlook);
+        true
     }
 
     pub fn has_heard_from(&self, now: Time, node: NodeId) -> bool {
@@ -97,16 +123,16 @@ impl Global {
         self.displaced.values().map(|(it, _)| it.clone()).collect()
     }
 
-    pub fn survey(&self) -> Vec<(NodeId, Resources)> {
-        self.nodes.iter().map(|(node, account)| (*node, account.reported.free.unreserved())).collect()
+    pub fn survey(&self, view: &View) -> Vec<(NodeId, Resources)> {
+        self.nodes.iter().map(|(node, account)| (*node, unreserved(&account.reported.free, view, *node))).collect()
     }
 
-    pub fn prospects(&self, now: Time) -> Vec<Prospect> {
+    pub fn prospects(&self, now: Time, view: &View) -> Vec<Prospect> {
         let prospect = |(node, Account { reported, reported_at, outlook, .. }): (&NodeId, &Account)| {
-            let capacity = reported.capacity.unreserved();
+            let capacity = unreserved(&reported.capacity, view, *node);
             // The tasks that were too young to be listed may have gone on too.
             let mut unlisted = capacity.clone();
-            unlisted.subtract(&reported.free.unreserved());
+            unlisted.subtract(&unreserved(&reported.free, view, *node));
             outlook.lasting.iter().for_each(|(_, held)| unlisted.subtract(held));
             let all = outlook.lasting.iter().cloned().chain([(LASTING, unlisted)]);
             let lasting = all.map(|(age, held)| (age + (now - *reported_at), held)).collect();
@@ -144,8 +170,8 @@ impl Global {
         let asker_slots = asker_has.filter(|_| may_stay).map_or(0, |has| slots(has, needs));
         let mut candidates = Vec::new();
         for (node, account) in &mut self.nodes {
-            if account.credit_ends_at.take_if(|at| now >= *at).is_some() {
-                account.expected.clone_from(&account.reported);
+            if account.credit_ends_at.is_some_and(|at| now >= at) {
+                account.forget_credit();
             }
             if now >= account.coming.1 {
                 account.coming.0 = 0;
@@ -191,6 +217,11 @@ impl Global {
         }
         candidates.iter().map(|candidate| (candidate.node, candidate.granted)).collect()
     }
+}
+
+/// Without those that are offered to placement groups' jobs alone.
+fn unreserved(resources: &Resources, view: &View, node: NodeId) -> Resources {
+    resources.among(view.members.get(&node).into_iter().flat_map(|member| member.info.resources.other.keys()))
 }
 
 struct Candidate<'a> {
@@ -240,6 +271,7 @@ fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool
         (best.granted, left) = (best.granted + parcel, left - parcel);
         best.account.expected.queued += parcel - 1;
         best.account.expected.free.subtract(&shape.resources);
+        best.account.credit.add(&shape.resources);
         best.account.expected.actors += u32::from(shape.class != Class::Task);
     }
     left

@@ -1,6 +1,6 @@
 //! A node's dealings with the pool of global schedulers.
 
-use upwell_protocol::{Duration, Load, NodeId, Time, View};
+use upwell_protocol::{Duration, Load, NodeId, Outlook, PlacementMessage, Time, View};
 
 use crate::Local;
 
@@ -10,6 +10,10 @@ const REPORT_GAP: Duration = Duration::from_millis(10);
 const CALM_REPORT_GAP: Duration = Duration::from_millis(40);
 /// An unchanged one is repeated this often, for schedulers that are new or missed it.
 const REPORT_REFRESH: Duration = Duration::from_secs(1);
+/// Each bundle is a few resources of its own. A node with more than this reports only those that have changed...
+const MANY_RESOURCES: usize = 16;
+/// ...and all of them this often, or when it is asked.
+const FULL_REPORT_GAP: Duration = Duration::from_secs(60);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(16);
@@ -39,7 +43,12 @@ impl<'a> Schedulers<'a> {
     }
 
     pub fn reports_to(self, scheduler: NodeId) -> bool {
-        (0..2).any(|nth| self.nth(nth) == Some(scheduler))
+        self.own().any(|own| own == scheduler)
+    }
+
+    /// Those that it reports to.
+    pub fn own(self) -> impl Iterator<Item = NodeId> {
+        (0..self.pool.len().min(2)).filter_map(move |nth| self.nth(nth))
     }
 
     pub fn nth(self, nth: usize) -> Option<NodeId> {
@@ -49,8 +58,9 @@ impl<'a> Schedulers<'a> {
 
 #[derive(Default)]
 pub struct Reporter {
-    /// The load, when it was reported, and whether the node was calm.
+    /// The load but for its named resources, when it was reported, and whether the node was calm.
     last: Option<(Load, Time, bool)>,
+    all_due_at: Time,
 }
 
 impl Reporter {
@@ -59,22 +69,39 @@ impl Reporter {
         self.last = None;
     }
 
+    /// A scheduler has missed some changes.
+    pub fn report_all(&mut self) {
+        self.all_due_at = Time(0);
+    }
+
     pub fn deadline(&self, local: &Local) -> Time {
         let Some((last, at, was_calm)) = &self.last else { return Time(0) };
         let load = local.load();
         let is_calm =
             *was_calm && local.is_calm() && (last.capacity.cpu, last.edition) == (load.capacity.cpu, load.edition);
         *at + match is_calm {
+            _ if self.all_due_at == Time(0) => CALM_REPORT_GAP,
             _ if last.outline() == load.outline() => REPORT_REFRESH,
             true => CALM_REPORT_GAP,
             false => REPORT_GAP,
         }
     }
 
-    /// Call at the deadline. Returns the schedulers to send the load to.
-    pub fn report(&mut self, now: Time, local: &Local, schedulers: Schedulers) -> Vec<NodeId> {
-        self.last = Some((local.load().clone(), now, local.is_calm()));
-        (0..schedulers.pool.len().min(2)).filter_map(|nth| schedulers.nth(nth)).collect()
+    /// Call at the deadline.
+    pub fn report(&mut self, now: Time, local: &mut Local) -> PlacementMessage {
+        let (outlook, is_calm, load) = (local.outlook(now), local.is_calm(), local.load_mut());
+        let outline = Load { free: load.free.among([]), capacity: load.capacity.among([]), changed: None, ..*load };
+        let since = self.last.replace((outline, now, is_calm)).map(|(last, ..)| last.edition);
+        let changes = load.take_changes().filter(|_| now < self.all_due_at);
+        load.changed.take_if(|_| load.capacity.other.len() <= MANY_RESOURCES);
+        if let Some((since, load)) = since.zip(changes) {
+            return PlacementMessage::Changes { since, load, outlook };
+        }
+        self.all_due_at = now + FULL_REPORT_GAP;
+        match outlook == Outlook::default() {
+            true => PlacementMessage::Report(load.clone()),
+            false => PlacementMessage::BusyReport(load.clone(), outlook),
+        }
     }
 }
 
@@ -162,6 +189,8 @@ impl Asker {
 mod tests {
     use std::collections::BTreeSet;
 
+    use upwell_protocol::{CallerId, Epoch, Resources, Seat, ShardId, TaskId};
+
     use super::*;
 
     /// The schedulers that one node asks in the long run, and the number of nodes that report to those.
@@ -174,8 +203,27 @@ mod tests {
             scheduler
         };
         let asked: BTreeSet<_> = (0..1000).map(ask).collect();
-        let reports = |node| Reporter::default().report(Time(0), &Local::new(Default::default()), of(node as usize));
-        (asked.len(), (0..8 * pool_size).filter(|node| reports(*node).iter().any(|to| asked.contains(to))).count())
+        (asked.len(), (0..8 * pool_size).filter(|node| of(*node as usize).own().any(|to| asked.contains(&to))).count())
+    }
+
+    #[test]
+    fn a_node_with_many_bundles_reports_only_what_has_changed() {
+        let (mut local, mut reporter, bundle) =
+            (Local::new(Resources::cpus(200)), Reporter::default(), Resources::cpus(1));
+        let caller = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
+        let seat =
+            |position| [(Seat { group: TaskId { caller, position }.group(), bundle: Some(0) }, &bundle)].into_iter();
+        let open = |local: &mut Local, group| local.reserve(seat(group)).then(|| local.open(seat(group))).unwrap();
+        (0..100).for_each(|group| open(&mut local, group));
+        let PlacementMessage::Report(mut known) = reporter.report(Time(0), &mut local) else { panic!() };
+        open(&mut local, 100);
+        local.release(seat(7), true);
+        let PlacementMessage::Changes { since, load, .. } = reporter.report(Time(1), &mut local) else { panic!() };
+        assert_eq!((since, load.free.other.len()), (known.edition, 8));
+        known.apply(&load);
+        assert_eq!(known, Load { changed: None, ..local.load().clone() });
+        reporter.report_all();
+        assert!(matches!(reporter.report(Time(2), &mut local), PlacementMessage::Report(_)));
     }
 
     #[test]

@@ -482,6 +482,10 @@ impl Shard {
         self.planner.handle_prospects(prospects);
     }
 
+    pub fn report_all(&mut self) {
+        self.placer.report_all();
+    }
+
     pub fn expect_group(&mut self, now: Time, group: GroupId, patience: Duration) {
         self.executor.staffing.local.expect_group(now, group, patience);
     }

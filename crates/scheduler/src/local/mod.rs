@@ -126,6 +126,10 @@ impl Local {
         &self.load
     }
 
+    pub(crate) fn load_mut(&mut self) -> &mut Load {
+        &mut self.load
+    }
+
     /// Tells how slow the network and the disks are, and so what moving a job costs.
     pub fn set_save_time(&mut self, save_time: Duration) {
         self.costs = Costs { save_time };

@@ -247,7 +247,7 @@ pub(super) fn disband(d: &mut Delivery, group: GroupId) {
 }
 
 pub(super) fn ended(d: &mut Delivery, group: GroupId) {
-    d.tables.groups.reservations.retain(|(reserver, _), _| *reserver != group);
+    d.tables.groups.reservations.extract_if((group, 0)..=(group, Round::MAX), |_, _| true).for_each(drop);
     d.effects.push(Effect::Disbanded(group));
 }
 

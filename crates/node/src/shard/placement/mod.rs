@@ -3,6 +3,7 @@
 mod demand;
 mod drain;
 mod intake;
+mod outbound;
 mod placer;
 mod planner;
 mod prospects;

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use upwell_protocol::{
-    BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Line, NodeId, NodeInfo, Outlook, Overdue, Peer,
-    Placement, PlacementMessage, Resources, Shape, ShardId, Spec, TaskId, Time, Want, WhenBusy, earliest,
+    BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Line, NodeId, NodeInfo, Overdue, Peer, Placement,
+    PlacementMessage, Resources, ShardId, Spec, TaskId, Time, WhenBusy, earliest,
 };
 use upwell_scheduler::{Asker, Local, OVERDUE, Reach, Reporter, Schedulers, Surplus};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
 use super::demand::{MAX_MOVES, mobility_of, shape_of};
+use super::outbound::Outbound;
 use super::starvation::Starvation;
 use super::ticket::Ticket;
 use super::waiting;
@@ -30,8 +31,7 @@ const RECENT_ARGUMENTS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Placer {
-    /// Jobs that wait for a global scheduler to say where they go, and since when, by their shapes and programs.
-    outbound: BTreeMap<(Shape, CallerId), VecDeque<(Time, TaskId)>>,
+    outbound: Outbound,
     /// Jobs that wait for one particular node: until when, and since when.
     stranded: BTreeSet<(Time, Time, TaskId)>,
     /// Those that wait for it without a limit, in the order in which they came.
@@ -95,13 +95,6 @@ fn pass_to_helpers(cx: &mut Context, ledger: &mut Ledger, local: &mut Local) {
     }
 }
 
-fn report(now: Time, local: &Local) -> PlacementMessage {
-    match local.outlook(now) {
-        outlook if outlook == Outlook::default() => PlacementMessage::Report(local.load().clone()),
-        outlook => PlacementMessage::BusyReport(local.load().clone(), outlook),
-    }
-}
-
 fn request_for_credit(now: Time, ticket: u64, surplus: &[Surplus]) -> PlacementMessage {
     let is_overdue = |it: &Surplus| now - it.since >= OVERDUE;
     if !surplus.iter().any(is_overdue) {
@@ -162,7 +155,7 @@ impl Placer {
                 self.patient.push(id);
             }
             Destination::Outbound => {
-                self.outbound.entry((shape_of(job), job.spec().driver)).or_default().push_back((cx.now, id));
+                self.outbound.push(cx.now, id, shape_of(job), job.spec().driver);
                 self.warn_if_too_large(cx, ledger, id);
                 self.asker.hurry();
             }
@@ -294,24 +287,18 @@ impl Placer {
         }
         // A global scheduler never tells a task to stay, but its selector may have fallen back on this node.
         // And the last node that might have restored an image may have gone.
-        self.reconsider(cx, ledger, executor, |shape| shape.terms.selectors.len() > 1 || !shape.terms.unfit.is_empty());
+        for job in self.outbound.take_where(|shape| shape.terms.selectors.len() > 1 || !shape.terms.unfit.is_empty()) {
+            self.place(cx, ledger, executor, job);
+        }
     }
 
     /// A bundle of the group has opened here, or the group has ended.
     pub fn handle_group(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, group: GroupId) {
-        self.reconsider(cx, ledger, executor, |shape| shape.terms.seat.is_some_and(|seat| seat.group == group));
+        self.outbound.take_group(group).into_iter().for_each(|job| self.place(cx, ledger, executor, job));
     }
 
-    fn reconsider(
-        &mut self,
-        cx: &mut Context,
-        ledger: &mut Ledger,
-        executor: &mut Executor,
-        which: impl Fn(&Shape) -> bool,
-    ) {
-        let jobs: Vec<_> =
-            self.outbound.extract_if(.., |(shape, _), _| which(shape)).flat_map(|(_, jobs)| jobs).collect();
-        jobs.into_iter().for_each(|(_, job)| self.place(cx, ledger, executor, job));
+    pub fn report_all(&mut self) {
+        self.reporter.report_all();
     }
 
     pub fn handle_credit(
@@ -333,7 +320,6 @@ impl Placer {
                 used += (0..count).take_while(|_| self.pass_on(cx, ledger, executor, &surplus, node)).count() as u32;
             }
         }
-        self.outbound.retain(|_, jobs| !jobs.is_empty());
         self.asker.handle_answer(cx.now, wanted, used, was_spare);
     }
 
@@ -351,7 +337,7 @@ impl Placer {
         let local = &mut executor.staffing.local;
         let is_shunned = cx.outbox.bypasses.is_broken(taker.peer)
             && local.surplus_at().is_none_or(|since| cx.now < since + BYPASS_RELUCTANCE);
-        let outbound = self.outbound.get_mut(&(shape.clone(), *program)).and_then(|jobs| Some(jobs.pop_front()?.1));
+        let outbound = self.outbound.pop(shape, *program);
         let was_queued = outbound.is_none();
         let Some(id) = outbound.or_else(|| (!stays && !is_shunned).then(|| local.surrender(cx.now, want, *program))?)
         else {
@@ -381,26 +367,16 @@ impl Placer {
         self.starvation.poll(cx, ledger, executor);
         executor.staffing.local.set_save_time(ledger.stopwatch.mean());
         pass_to_helpers(cx, ledger, &mut executor.staffing.local);
-        let local = &executor.staffing.local;
+        let local = &mut executor.staffing.local;
         if self.reporter.deadline(local) <= cx.now {
-            for scheduler in self.reporter.report(cx.now, local, Schedulers::of(cx.view, cx.me())) {
-                if ledger.shard.home() == cx.me() {
-                    cx.send(scheduler, report(cx.now, local));
-                }
+            let report = self.reporter.report(cx.now, local);
+            if ledger.shard.home() == cx.me() {
+                Schedulers::of(cx.view, cx.me()).own().for_each(|scheduler| cx.send(scheduler, report.clone()));
             }
         }
         if self.ask_at(executor).is_some_and(|at| at <= cx.now) {
-            self.outbound.retain(|_, jobs| {
-                while jobs.pop_front_if(|(_, job)| ledger.tables().job(*job).is_none()).is_some() {}
-                !jobs.is_empty()
-            });
-            let outbound = self.outbound.iter().map(|((shape, program), jobs)| Surplus {
-                want: Want { shape: shape.clone(), count: jobs.len() as u32, may_queue: true, parcel: None },
-                program: *program,
-                since: jobs[0].0,
-                must_leave: true,
-            });
-            self.asked = outbound.chain(executor.staffing.local.surplus(cx.now)).collect();
+            self.asked = self.outbound.surplus(cx.now, |job| ledger.tables().job(job).is_none());
+            self.asked.extend(executor.staffing.local.surplus(cx.now));
             let reach = match executor.staffing.local.surplus_at().filter(|_| self.outbound.is_empty()) {
                 Some(since) => Reach::Nearby {
                     cores: self.asked.iter().map(|it| it.want.cores()).sum(),

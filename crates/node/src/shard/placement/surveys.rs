@@ -56,7 +56,8 @@ impl Surveys {
         let (now, mut for_planner) = (cx.now, None);
         for (_, mut survey) in self.open.extract_if(.., |_, survey| survey.unanswered == 0 || survey.timeout_at <= now)
         {
-            survey.free.extend(free_here.map(|free| (cx.me(), free.unreserved())));
+            let here = free_here.zip(cx.view.living(cx.me()));
+            survey.free.extend(here.map(|(free, info)| (cx.me(), free.among(info.resources.other.keys()))));
             let Some(asker) = survey.asker else {
                 for_planner = Some(survey.free);
                 continue;

@@ -1,0 +1,84 @@
+//! Jobs that wait for a global scheduler to say where they go.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use upwell_protocol::{CallerId, GroupId, Shape, TaskId, Time, Want};
+use upwell_scheduler::Surplus;
+
+/// One request for credit asks about the jobs of this many placement groups, and the next about others.
+const GROUPS_PER_REQUEST: usize = 256;
+
+/// Jobs by their shapes and programs, each with when it came. None is empty.
+type Lines = BTreeMap<(Shape, CallerId), VecDeque<(Time, TaskId)>>;
+
+#[derive(Default)]
+pub(super) struct Outbound {
+    by_group: BTreeMap<Option<GroupId>, Lines>,
+    /// The next request begins after this.
+    asked_through: Option<GroupId>,
+}
+
+fn group_of(shape: &Shape) -> Option<GroupId> {
+    shape.terms.seat.map(|seat| seat.group)
+}
+
+impl Outbound {
+    pub fn is_empty(&self) -> bool {
+        self.by_group.is_empty()
+    }
+
+    pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, program: CallerId) {
+        self.by_group.entry(group_of(&shape)).or_default().entry((shape, program)).or_default().push_back((now, job));
+    }
+
+    pub fn pop(&mut self, shape: &Shape, program: CallerId) -> Option<TaskId> {
+        let jobs = self.by_group.get_mut(&group_of(shape))?.get_mut(&(shape.clone(), program))?;
+        let (_, job) = jobs.pop_front()?;
+        if jobs.is_empty() {
+            self.tidy(group_of(shape), |_| false);
+        }
+        Some(job)
+    }
+
+    pub fn take_group(&mut self, group: GroupId) -> Vec<TaskId> {
+        let lines = self.by_group.remove(&Some(group)).unwrap_or_default();
+        lines.into_values().flatten().map(|(_, job)| job).collect()
+    }
+
+    pub fn take_where(&mut self, which: impl Fn(&Shape) -> bool) -> Vec<TaskId> {
+        let taken = self.by_group.values_mut().flat_map(|lines| lines.extract_if(.., |(shape, _), _| which(shape)));
+        let jobs = taken.flat_map(|(_, jobs)| jobs).map(|(_, job)| job).collect();
+        self.by_group.retain(|_, lines| !lines.is_empty());
+        jobs
+    }
+
+    /// What to ask for next.
+    pub fn surplus(&mut self, now: Time, is_gone: impl Fn(TaskId) -> bool) -> Vec<Surplus> {
+        let later = self.by_group.range((Excluded(self.asked_through), Unbounded));
+        let round = later.chain(self.by_group.range((Excluded(None), Included(self.asked_through))));
+        let mut groups = Vec::from_iter(round.map(|(group, _)| *group).take(GROUPS_PER_REQUEST));
+        // Requests go round the districts too. With an even stride, a group might always miss its own.
+        self.asked_through = groups.iter().rev().nth(now.0 as usize % 31).copied().flatten();
+        groups.insert(0, None);
+        groups.iter().for_each(|group| self.tidy(*group, &is_gone));
+        let lines = groups.iter().filter_map(|group| self.by_group.get(group)).flatten();
+        Vec::from_iter(lines.map(|((shape, program), jobs)| Surplus {
+            want: Want { shape: shape.clone(), count: jobs.len() as u32, may_queue: true, parcel: None },
+            program: *program,
+            since: jobs[0].0,
+            must_leave: true,
+        }))
+    }
+
+    fn tidy(&mut self, group: Option<GroupId>, is_gone: impl Fn(TaskId) -> bool) {
+        let Some(lines) = self.by_group.get_mut(&group) else { return };
+        lines.retain(|_, jobs| {
+            while jobs.pop_front_if(|(_, job)| is_gone(*job)).is_some() {}
+            !jobs.is_empty()
+        });
+        if lines.is_empty() {
+            self.by_group.remove(&group);
+        }
+    }
+}
