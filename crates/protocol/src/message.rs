@@ -245,6 +245,8 @@ pub struct Outlook {
     pub queued: Vec<(Line, u32)>,
     /// What the tasks hold that have been running for a while, and for how long.
     pub lasting: Vec<(Duration, Resources)>,
+    /// What the suspended actors and groups of absent drivers will want back.
+    pub on_loan: Resources,
 }
 
 /// A hash that stands for one program's jobs of one shape. On a node, lines take turns.
@@ -263,6 +265,8 @@ pub struct Overdue {
     pub line: Line,
     /// They would not fit where they are even if every task there ended.
     pub must_leave: bool,
+    /// They could not give back room that is on loan.
+    pub is_for_good: bool,
 }
 
 /// What a node could save up for a placement group.

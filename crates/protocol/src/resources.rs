@@ -38,6 +38,10 @@ impl Resources {
         Resources { cpu: self.cpu, other: names.into_iter().map(amount).collect() }
     }
 
+    pub fn of_kinds_in(&self, needs: &Resources) -> Resources {
+        Resources { cpu: if needs.cpu > 0 { self.cpu } else { 0 }, ..self.among(needs.other.keys()) }
+    }
+
     pub fn add(&mut self, more: &Resources) {
         self.add_times(more, 1);
     }

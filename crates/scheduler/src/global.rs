@@ -58,6 +58,12 @@ impl Account {
         self.credit_ends_at = None;
     }
 
+    fn has_unlent_room_for(&self, needs: &Resources) -> bool {
+        let mut left = self.reported.capacity.of_kinds_in(needs);
+        left.subtract(needs);
+        left.covers(&self.outlook.on_loan.of_kinds_in(needs))
+    }
+
     /// What is queued there, or soon will be.
     fn backlog(&self) -> u32 {
         self.expected.queued.max(self.reported.queued + self.coming.0)
@@ -179,6 +185,7 @@ impl Global {
             // An actor has no reason to stay where it was made, but no reason to leave either.
             if total(*node).is_some_and(|total| is_seated || total.covers(needs))
                 && suits(*node)
+                && overdue.is_none_or(|it| !it.is_for_good || account.has_unlent_room_for(needs))
                 && !(account.reported.is_overflowing && want.shape.class == Class::Task && asker_slots > 0)
                 && (*node != asker || want.shape.class != Class::Task)
             {

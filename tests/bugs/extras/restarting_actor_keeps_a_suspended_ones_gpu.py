@@ -1,8 +1,9 @@
 # Bug G8: open.
 # Symptom: "got no answer in 15 s, expected"
-"""A script's actor has the only GPU, and another program's, with `recovery="restart"`, waits for it. The script's
-machine freezes, and the other is given the GPU. The script's next call waits for as long as that one lives. It should
-go on."""
+"""A script's actor has the only two GPUs. Another program's, with `recovery="restart"`, waits for one, and its group,
+with a task that may not be retried, for the other. The script's machine freezes. If they are given the GPUs, its next
+call waits for as long as they live. It should go on. They should have the GPUs that are really free: a new node's, and
+the script's once it has ended."""
 
 from _tools import *
 
@@ -10,7 +11,7 @@ SCRIPT = """
     import sys
     import upwell as ray
 
-    @ray.remote(num_gpus=1, num_cpus=0)
+    @ray.remote(num_gpus=2, num_cpus=0)
     class Stage:
         steps = 0
 
@@ -33,17 +34,31 @@ class Server:
         pass
 
 
+@ray.remote(num_gpus=1, num_cpus=0, max_retries=0)
+def outlive(path):
+    while not os.path.exists(path):
+        time.sleep(0.1)
+
+
 def main():
     address = up(3)
     ray.init(address=address)
-    join(address, "--cpus", 2, "--gpus", 1)
+    join(address, "--cpus", 2, "--gpus", 2)
     script = driver(SCRIPT, address)
     node = script.stdout.readline().strip()
-    server = Server.remote()
+    server, group = Server.remote(), placement_group([{"GPU": 1}])
+    inside = ray.util.scheduling_strategies.PlacementGroupSchedulingStrategy(group)
+    task = outlive.options(scheduling_strategy=inside).remote(f"{DIR}/ended")
     with paused(node, script.pid):
-        get(server.ping.remote(), 60)
+        get(group.ready(), 60)
+        ray.wait([ping := server.ping.remote()], timeout=5)
+        join(address, "--cpus", 1, "--gpus", 1)
+        get(ping, 60)
     print(file=script.stdin, flush=True)
-    return differs(outcome(lambda: script.stdout.readline().strip(), 15), "2")
+    if differs(outcome(lambda: script.stdout.readline().strip(), 15), "2"):
+        return True
+    open(f"{DIR}/ended", "w").close()
+    return differs(outcome(lambda: get(task, 60), 60), None)
 
 
 run(main)

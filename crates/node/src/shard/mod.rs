@@ -282,6 +282,7 @@ impl Shard {
         let unseated = if self.seats.are_closing(&self.ledger, group) { self.unseat(cx, group) } else { Vec::new() };
         let is_welcome = !self.suspension.is_recalled(group.task);
         self.seats.settle(cx, &mut self.ledger, &mut self.executor.staffing.local, group, is_welcome);
+        self.suspension.handle_seats(&self.ledger, &mut self.executor, group);
         self.placer.handle_group(cx, &mut self.ledger, &mut self.executor, group);
         unseated.into_iter().for_each(|job| self.place(cx, job));
     }
@@ -371,6 +372,9 @@ impl Shard {
                 suspension::Step::Evict(actor, worker) => self.evict(cx, actor, worker),
                 suspension::Step::Pump(actor) => self.executor.pump(cx, &mut self.ledger, &mut self.keeper, actor),
                 suspension::Step::Place(job) => self.place(cx, job),
+                suspension::Step::PlaceForGood(job) => {
+                    self.placer.place_for_good(cx, &mut self.ledger, &mut self.executor, job)
+                }
                 suspension::Step::Settle(group) => self.settle_seats(cx, group),
             }
         }

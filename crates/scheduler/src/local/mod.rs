@@ -68,11 +68,15 @@ pub struct Surplus {
     pub want: Want,
     pub program: CallerId,
     pub since: Time,
+    /// See [`upwell_protocol::Overdue`] for these.
     pub must_leave: bool,
+    pub is_for_good: bool,
 }
 
 pub struct Local {
     load: Load,
+    /// See [`Outlook::on_loan`].
+    pub on_loan: Resources,
     gpus: Gpus,
     queues: BTreeMap<Key, Queue>,
     shares: Shares,
@@ -105,6 +109,7 @@ impl Local {
         let (queues, next_starved_turn, costs, overflow, helpers, last_run_time) = Default::default();
         Local {
             load,
+            on_loan: Resources::default(),
             gpus,
             queues,
             shares: Shares::default(),
@@ -361,7 +366,7 @@ impl Local {
             queues.truncate(MAX_REPORTED_LINES);
         }
         let queued = queues.into_iter().map(|((shape, _, program), queue)| (Line::of(*program, shape), queue.len));
-        Outlook { queued: queued.collect(), lasting: self.shares.lasting(now, LASTING) }
+        Outlook { queued: queued.collect(), lasting: self.shares.lasting(now, LASTING), on_loan: self.on_loan.clone() }
     }
 
     /// Whether this is a task that lacks only CPU, and cannot have it until an actor ends.
@@ -397,6 +402,7 @@ impl Local {
             want: self.want(key, queue),
             program: key.2,
             since: queue.shallowest_since(),
+            is_for_good: false,
             must_leave: !self.load.capacity.covers(&key.0.resources),
         })
     }

@@ -199,7 +199,7 @@ impl Executor {
             }
         }
         let mut waiting = self.staffing.take_unstaffed().into_iter();
-        while let Some(job) = waiting.next().or_else(|| self.staffing.start_next(cx.now)) {
+        while let Some(job) = waiting.next().or_else(|| self.staffing.start_next(cx.now, ledger)) {
             if !self.staff(cx, ledger, keeper, job) {
                 self.staffing.await_worker(job);
             }
@@ -491,9 +491,9 @@ impl Executor {
     }
 
     /// A wait of the worker's has run out of time. Its task may well be polling for work that needs its CPU.
-    pub fn handle_vain_wait(&mut self, now: Time, session: SessionId) {
+    pub fn handle_vain_wait(&mut self, now: Time, ledger: &Ledger, session: SessionId) {
         if let Some(attempt) = self.running.get(&session).and_then(|task| self.attempts.get_mut(task)) {
-            self.staffing.lend_to_next(now, attempt);
+            self.staffing.lend_to_next(now, ledger, attempt);
         }
     }
 

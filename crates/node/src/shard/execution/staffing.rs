@@ -5,10 +5,11 @@ use upwell_scheduler::{Local, Pool};
 
 use super::attempt::Attempt;
 use crate::shard::log::Ledger;
-use crate::shard::placement::is_pinned;
+use crate::shard::placement::{LentRoom, is_pinned};
 
 pub(crate) struct Staffing {
     pub local: Local,
+    pub lent_room: LentRoom,
     pool: Pool,
     /// Started jobs that lack only a worker.
     unstaffed: Vec<TaskId>,
@@ -23,6 +24,7 @@ impl Staffing {
         Staffing {
             pool: Pool::new((resources.cpu.max(0) as usize).div_ceil(UNIT as usize)),
             local: Local::new(resources),
+            lent_room: LentRoom::default(),
             unstaffed: Vec::new(),
             new_since: Map::default(),
             spent: Vec::new(),
@@ -53,17 +55,29 @@ impl Staffing {
         self.local.has_started(job)
     }
 
-    pub fn start_next(&mut self, now: Time) -> Option<TaskId> {
+    pub fn start_next(&mut self, now: Time, ledger: &Ledger) -> Option<TaskId> {
         self.local.set_unstaffed(self.unstaffed.len());
-        self.local.start(now)
+        loop {
+            let job = self.local.start(now)?;
+            if !self.turns_away(ledger, job) {
+                return Some(job);
+            }
+        }
+    }
+
+    fn turns_away(&mut self, ledger: &Ledger, id: TaskId) -> bool {
+        let job = ledger.tables().job(id).filter(|job| self.lent_room.turns_away(ledger, &self.local, job));
+        job.inspect(|_| self.release(id)).is_some()
     }
 
     /// A task that has looked for a value in vain lends its CPU to one job at a time, which is to be staffed.
-    pub fn lend_to_next(&mut self, now: Time, poller: &mut Attempt) {
+    pub fn lend_to_next(&mut self, now: Time, ledger: &Ledger, poller: &mut Attempt) {
         if poller.blocked > 0 || poller.borrower.is_some_and(|job| self.has_started(job)) {
             return;
         }
-        if let Some(job) = self.local.start_on_loan(now, poller.step.job, poller.depth) {
+        if let Some(job) = self.local.start_on_loan(now, poller.step.job, poller.depth)
+            && !self.turns_away(ledger, job)
+        {
             self.await_worker(job);
             poller.borrower = Some(job);
         }

@@ -3,6 +3,7 @@
 mod demand;
 mod drain;
 mod intake;
+mod lent_room;
 mod outbound;
 mod placer;
 mod planner;
@@ -17,6 +18,7 @@ mod waiting;
 pub(crate) use self::demand::{arrival_of, is_pinned, mobility_of, shape_of};
 pub(crate) use self::drain::Drain;
 pub(crate) use self::intake::Intake;
+pub(crate) use self::lent_room::LentRoom;
 pub(crate) use self::placer::{Placer, send_ahead};
 pub(crate) use self::planner::Planner;
 pub(crate) use self::seats::Seats;

@@ -1,6 +1,6 @@
 //! Jobs that wait for a global scheduler to say where they go.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use upwell_protocol::{CallerId, GroupId, Shape, TaskId, Time, Want};
@@ -15,6 +15,8 @@ type Lines = BTreeMap<(Shape, CallerId), VecDeque<(Time, TaskId)>>;
 #[derive(Default)]
 pub(super) struct Outbound {
     by_group: BTreeMap<Option<GroupId>, Lines>,
+    /// The lines that have had a job which must not have lent room.
+    for_good: BTreeSet<(Shape, CallerId)>,
     /// The next request begins after this.
     asked_through: Option<GroupId>,
 }
@@ -30,6 +32,11 @@ impl Outbound {
 
     pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, program: CallerId) {
         self.by_group.entry(group_of(&shape)).or_default().entry((shape, program)).or_default().push_back((now, job));
+    }
+
+    pub fn push_for_good(&mut self, now: Time, job: TaskId, shape: Shape, program: CallerId) {
+        self.for_good.insert((shape.clone(), program));
+        self.push(now, job, shape, program);
     }
 
     pub fn pop(&mut self, shape: &Shape, program: CallerId) -> Option<TaskId> {
@@ -62,12 +69,14 @@ impl Outbound {
         self.asked_through = groups.iter().rev().nth(now.0 as usize % 31).copied().flatten();
         groups.insert(0, None);
         groups.iter().for_each(|group| self.tidy(*group, &is_gone));
+        self.for_good.retain(|line| self.by_group.get(&None).is_some_and(|lines| lines.contains_key(line)));
         let lines = groups.iter().filter_map(|group| self.by_group.get(group)).flatten();
-        Vec::from_iter(lines.map(|((shape, program), jobs)| Surplus {
+        Vec::from_iter(lines.map(|(line @ (shape, program), jobs)| Surplus {
             want: Want { shape: shape.clone(), count: jobs.len() as u32, may_queue: true, parcel: None },
             program: *program,
             since: jobs[0].0,
             must_leave: true,
+            is_for_good: self.for_good.contains(line),
         }))
     }
 

@@ -7,7 +7,7 @@ use upwell_protocol::{
     BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Line, NodeId, NodeInfo, Overdue, Peer, Placement,
     PlacementMessage, Resources, ShardId, Spec, TaskId, Time, WhenBusy, earliest,
 };
-use upwell_scheduler::{Asker, Local, OVERDUE, Reach, Reporter, Schedulers, Surplus};
+use upwell_scheduler::{Asker, Local, Mobility, OVERDUE, Reach, Reporter, Schedulers, Surplus};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
 use super::demand::{MAX_MOVES, mobility_of, shape_of};
@@ -50,6 +50,7 @@ pub(crate) struct Placer {
     followed: VecDeque<BlobId>,
     last_spread: Option<NodeId>,
     warned: BTreeSet<(CallerId, Resources)>,
+    told_of_loans: BTreeSet<CallerId>,
     pub starvation: Starvation,
 }
 
@@ -96,12 +97,16 @@ fn pass_to_helpers(cx: &mut Context, ledger: &mut Ledger, local: &mut Local) {
 }
 
 fn request_for_credit(now: Time, ticket: u64, surplus: &[Surplus]) -> PlacementMessage {
-    let is_overdue = |it: &Surplus| now - it.since >= OVERDUE;
+    let is_overdue = |it: &Surplus| now - it.since >= OVERDUE || it.is_for_good;
     if !surplus.iter().any(is_overdue) {
         return PlacementMessage::Overflow { ticket, wants: surplus.iter().map(|it| it.want.clone()).collect() };
     }
     let overdue = |it: &Surplus| {
-        is_overdue(it).then(|| Overdue { line: Line::of(it.program, &it.want.shape), must_leave: it.must_leave })
+        is_overdue(it).then(|| Overdue {
+            line: Line::of(it.program, &it.want.shape),
+            must_leave: it.must_leave,
+            is_for_good: it.is_for_good,
+        })
     };
     PlacementMessage::Overdue { ticket, wants: surplus.iter().map(|it| (it.want.clone(), overdue(it))).collect() }
 }
@@ -130,6 +135,25 @@ impl Placer {
             _ => cx.now,
         };
         self.place_since(cx, ledger, executor, id, since);
+    }
+
+    /// For a job that has been turned away from room that is only on loan.
+    pub fn place_for_good(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) {
+        let Some(job) = ledger.tables().job(id).filter(|job| !job.is_dead()) else { return };
+        let (driver, node) = (job.spec().driver, cx.me());
+        let text = format!(
+            "{} cannot have the room on node {node}, which is kept for a script that is out of touch, since it could not give \
+             that back. If the script is dead, `upwell stop` frees it.",
+            job.spec().label
+        );
+        if job.spec().group().is_none() && mobility_of(job, ledger.shard) != Mobility::Pinned {
+            self.outbound.push_for_good(cx.now, id, shape_of(job), driver);
+        } else {
+            self.place(cx, ledger, executor, id);
+        }
+        if self.told_of_loans.insert(driver) {
+            waiting::warn(cx, ledger, driver, "lent room", text);
+        }
     }
 
     fn place_since(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId, since: Time) {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use upwell_protocol::{CallerId, Duration, GroupId, Resources, SessionId, TaskId, Time, earliest};
 use upwell_store::tables::{Decision, Job, Record};
 
+use super::lent_room::can_be_stopped;
 use crate::context::Context;
 use crate::shard::execution::Executor;
 use crate::shard::log::Ledger;
@@ -106,11 +107,6 @@ fn running_in<'a>(ledger: &'a Ledger, executor: &Executor, group: GroupId) -> im
     ready.filter(|job| executor.worker_of(*job).is_some()).filter_map(|job| ledger.tables().job(job))
 }
 
-/// Whether it could go on later as if it had not been.
-fn can_be_stopped(job: &Job) -> bool {
-    if job.actor.is_some() { !job.spec().keeps_no_history() } else { job.demand().max_retries > 0 }
-}
-
 /// What the shard is to do.
 pub(crate) enum Step {
     /// End this worker, take back its actor's resources, and place the actor again.
@@ -118,6 +114,8 @@ pub(crate) enum Step {
     /// The actor's `is_suspending` has changed.
     Pump(TaskId),
     Place(TaskId),
+    /// The same for one that must not have lent room.
+    PlaceForGood(TaskId),
     /// The group's bundles here have been given up.
     Settle(GroupId),
 }
@@ -184,7 +182,31 @@ impl Suspension {
         let (staying, woken): (BTreeSet<_>, _) = self.suspended.iter().copied().partition(stays);
         self.suspended = staying;
         steps.extend(woken.into_iter().map(Step::Place));
+        steps.extend(executor.staffing.lent_room.turned_away.drain(..).map(Step::PlaceForGood));
+        self.count_lent_room(ledger, executor);
         steps
+    }
+
+    /// Call whenever a group's bundles here have changed.
+    pub fn handle_seats(&self, ledger: &Ledger, executor: &mut Executor, group: GroupId) {
+        if self.absent_drivers.contains_key(&group) {
+            self.count_lent_room(ledger, executor);
+        }
+    }
+
+    fn count_lent_room(&self, ledger: &Ledger, executor: &mut Executor) {
+        let (tables, mut lent) = (ledger.tables(), Resources::default());
+        let lenders = self.loans.values().flat_map(|loan| &loan.lenders).filter_map(|actor| tables.job(*actor));
+        lenders.filter(|job| job.spec().group().is_none()).for_each(|job| lent.add(&job.demand().resources));
+        // An actor that comes back would rather share a core than wait for one.
+        lent.cpu = 0;
+        let just_left = self.absent_drivers.keys().filter(|it| tables.groups().reservations(**it).next().is_none());
+        let bundles = self.loans.values().flat_map(|loan| loan.lending_groups.values());
+        bundles.chain(just_left.map(|group| &self.reserved[group])).for_each(|held| lent.add(held));
+        let has_borrowed = |id| self.loans.values().any(|it| it.strangers.contains(id) || it.borrowers.contains(id));
+        executor.staffing.lent_room.owners =
+            self.reserved.keys().filter(|it| !has_borrowed(&it.task)).copied().collect();
+        executor.staffing.local.on_loan = lent;
     }
 
     fn look_at_loans(&mut self, now: Time, ledger: &Ledger, executor: &Executor) {

@@ -268,7 +268,7 @@ impl Reads {
                 answer_wait(cx, ledger, executor, id, read);
                 self.close(ledger, executor, id);
                 if is_vain {
-                    executor.handle_vain_wait(cx.now, id.session);
+                    executor.handle_vain_wait(cx.now, ledger, id.session);
                 }
                 return;
             }
