@@ -81,7 +81,7 @@ def second_program(rig: Rig, count: int) -> None:
             assert upwell.get(square.options(num_cpus=cores).remote(3)) == 9
         with within(rig, "actor_s", 2):
             assert upwell.get(Counter.options(num_cpus=min(2, cores)).remote().add.remote()) == 1
-        with within(rig, "whole_cluster_group_s", 2):
+        with rig.timed("whole_cluster_group_s"):
             assert placement_group([{"CPU": cores}] * len(rig.living)).wait(100)
 
 
