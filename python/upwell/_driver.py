@@ -312,7 +312,7 @@ def _is_run_ahead_configured() -> bool:
 
 def _connect(address: str | None, size: Size, namespace: str | None, log_to_driver: bool) -> Driver:
     job = os.urandom(16).hex()
-    program = Program(job, namespace or job, os.getcwd(), Environment(0, {}))
+    program = Program(job, namespace or job, os.getcwd(), Environment(0, {}), has_blas_threads=True)
     program = program.changed(directory_owners=tuple(sorted(planters(program.directory))))
     if address is not None:
         return Driver(address, program, None, log_to_driver)

@@ -100,6 +100,8 @@ class Program(NamedTuple):
     edition: int = 0
     """How often its driver has reloaded a module that had changed."""
     submitter: Submitter | None = None
+    has_blas_threads: bool = False
+    """A program of the first release computed on one, and its replays must give the same sums."""
 
     def changed(self, **fields: Any) -> Program:
         job, namespace, _, environment, group, cores, on_divergence, is_pinned, *_ = program = self._replace(**fields)
@@ -109,9 +111,8 @@ class Program(NamedTuple):
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A program of the first release may still have workers of that release, which were restored from images."""
-        return Program, tuple(self) if self.sources or self.submitter or self.edition else self[
-            : self._fields.index("sources")
-        ]
+        is_new = self.sources or self.submitter or self.edition or self.has_blas_threads
+        return Program, tuple(self) if is_new else self[: self._fields.index("sources")]
 
     def refs(self) -> list[ObjectRef[Any]]:
         """Those of its files."""

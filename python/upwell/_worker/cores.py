@@ -28,6 +28,9 @@ def use(program: Program) -> None:
     global _threads
     if _THREADS not in program.environment.env_vars:
         os.environ[_THREADS] = _TEMPLATES_THREADS or str(program.cores)
+    if not program.has_blas_threads:
+        os.environ.update({name: "1" for name in _OUTRANKING.values() if name not in os.environ})
+        return
     asked = (_TEMPLATES_THREADS or "").partition(",")[0]  # The rest is for nested regions.
     if (threads := (asked.isdecimal() and int(asked)) or program.cores) != _threads:
         from threadpoolctl import ThreadpoolController  # Few workers need it.
