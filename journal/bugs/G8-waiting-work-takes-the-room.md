@@ -30,10 +30,19 @@ At first it then competed with the lender as an equal, and always won. So it now
 
 The test is `another_programs_group_keeps_a_suspended_ones_gpu.py`, which has an actor behind a group, a group behind an actor, and a group behind a group. Format: `Decision::OfferRoom` and `GiveBack`.
 
-## Still open
+## Work that cannot give room back
 
-Nothing is taken back from an actor with `recovery="restart"` (`restarting_actor_keeps_a_suspended_ones_gpu.py`), nor from a group while one is running in it, or a task with `max_retries=0`. Removing the other, or adding a node, ends the wait.
+Nothing can be taken back from an actor with `recovery="restart"`, nor from a group while one is running in it, or a task with `max_retries=0`. Until it returns, a frozen driver looks just like a dead one, so somebody must lose.
 
-No rule can serve both. Until it returns, a frozen driver looks just like a dead one. If the room is not lent, the newcomer waits an hour for a driver that is dead, as every second run of a script would.
-If it is lent and taken back, the newcomer loses state that it cannot get again, though it met no failure. What is left is that the driver which froze waits, and loses nothing.
-For the same reason room that is not yet enough for a displaced group is not kept for it, since the rest may never come.
+| Rule | Who loses |
+|---|---|
+| Lend, as at first | The driver that froze waits for as long as the other lives |
+| Lend, and take it back | The newcomer loses state that it cannot get again, though it met no failure |
+| Do not lend | The newcomer waits up to an hour for a driver that is dead |
+
+Only the last is bounded and loses nothing, so it is now the rule (`placement/lent_room.rs`). The newcomer is told that `upwell stop` frees the room, and an actor is sent to any node that has other room.
+Cores that actors gave up do not count, since an actor that comes back shares a core rather than wait.
+
+`restarting_actor_keeps_a_suspended_ones_gpu.py` used to wait for the newcomer to start during the freeze, which only the second rule could have passed. It now has a group too, and checks that both get GPUs that are really free.
+
+Room that is not yet enough for a displaced group is not kept for it, since the rest may never come.

@@ -16,6 +16,7 @@ choices.
 
 **Cost.** The actors in the bundles that are given up are recovered elsewhere.
 
-**Still open.** Packing is NP-hard, so the search has a limit. A large, tight group of many unlike bundles may still wait though
-it would fit.
-`extras/tight_group_is_never_placed.py` shows it. No fix has been tried.
+**Tight groups.** That search gave up after a million looks, since the node's loop waited for it. So 32 unlike bundles that just fill eight nodes were said not to fit (`extras/tight_group_is_never_placed.py`).
+It now goes on in slices until it has an answer either way (`scheduler/src/packing.rs`). After ten seconds the script is told that none has been found yet. Packing is NP-hard, so some groups will always take long.
+
+It also fills one node at a time, where it placed one bundle at a time: a node that is left with too much unused is refused at once, and not thirty bundles later. A unit test compares it with trying every assignment, for 3,000 small groups.

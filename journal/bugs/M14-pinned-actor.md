@@ -4,6 +4,8 @@
 
 **Found by** programs written to reach the limits of `889bb94`.
 
-**Cause.** It has not been traced. An actor that is pinned to another node is reported.
+**Cause.** The warning was a plain notice. The shard's heir sent it before the driver had found its shard again, and it was dropped.
 
-**Still open.** `tests/bugs/limits/pinned_actor_waits_without_a_word.py` shows it. No fix has been tried.
+**Fix.** Every warning about work that waits is now saved in the driver's shard, and shown when the driver is back.
+
+**Tests.** `tests/bugs/limits/pinned_actor_waits_without_a_word.py`.
