@@ -163,8 +163,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G5](bugs/G5-gpu-index.md): a recovered actor was given another GPU index, so two actors used one device.
 - [G6](bugs/G6-pool-initialiser.md): what a `Pool`'s initialiser set was not seen by its functions.
 - [G7](bugs/G7-error-loses-its-fields.md): an error lost its own `pid` and `ip`.
-- [G8](bugs/G8-waiting-work-takes-the-room.md): work that was waiting took the room of an actor or a group that was being brought back. **Still open, in whole or in part.**
-- [G9](bugs/G9-group-that-fits.md): a placement group that fitted was never placed. **Still open, in whole or in part.**
+- [G8](bugs/G8-waiting-work-takes-the-room.md): work that was waiting took the room of an actor or a group that was being brought back.
+- [G9](bugs/G9-group-that-fits.md): a placement group that fitted was never placed.
 - [G10](bugs/G10-pool-initialiser-runs-again.md): a `Pool`'s initialiser made its calls a second time after a node's death.
 - [G11](bugs/G11-subclass-of-a-library.md): an actor died with its node if its class inherited from one of Ray's libraries.
 - [G12](bugs/G12-working-dir-path.md): a `working_dir` had another path on the next machine.
@@ -254,10 +254,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [M8](bugs/M8-fit-alone.md): tasks that each fit in memory kill one another. **Still open, in whole or in part.**
 - [M9](bugs/M9-producers-first.md): all producers run before any consumer.
 - [M10](bugs/M10-wide-task.md): a wide task starves.
-- [M11](bugs/M11-no-descriptors.md): a node without descriptors tells no script. **Still open, in whole or in part.**
-- [M12](bugs/M12-one-thread.md): reserved cores get one thread. **Still open, in whole or in part.**
+- [M11](bugs/M11-no-descriptors.md): a node without descriptors tells no script.
+- [M12](bugs/M12-one-thread.md): reserved cores get one thread.
 - [M13](bugs/M13-leaking-actor.md): a leaking actor crashes for ever. **Still open, in whole or in part.**
-- [M14](bugs/M14-pinned-actor.md): a pinned actor is waited for without a word. **Still open, in whole or in part.**
+- [M14](bugs/M14-pinned-actor.md): a pinned actor is waited for without a word.
 - [M15](bugs/M15-second-program.md): a second program waits for the first.
 - [M16](bugs/M16-process-group.md): a `torch.distributed` group hangs after a death. **Still open, in whole or in part.**
 - [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good.

@@ -1,5 +1,4 @@
-# Bug G8: open.
-# Symptom: "got no answer in 15 s, expected"
+# Bug G8: fixed.
 """A script's actor has the only two GPUs. Another program's, with `recovery="restart"`, waits for one, and its group,
 with a task that may not be retried, for the other. The script's machine freezes. If they are given the GPUs, its next
 call waits for as long as they live. It should go on. They should have the GPUs that are really free: a new node's, and

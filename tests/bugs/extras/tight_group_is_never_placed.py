@@ -1,5 +1,4 @@
-# Bug G9: open.
-# Symptom: "got False, expected"
+# Bug G9: fixed.
 """A group of 32 unlike bundles would just fill eight idle nodes, four to each, but the search gives up. It should be
 placed. The control asks for each four as a group. No fault needed."""
 

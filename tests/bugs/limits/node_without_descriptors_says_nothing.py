@@ -1,5 +1,4 @@
-# Bug M11: open.
-# Symptom: "and no word of the limit"
+# Bug M11: fixed.
 """The nodes have a hard limit of 128 open files, and a program makes 100 actors, as 900 would be under the usual
 1,024. No fault. Some never start, and only the nodes' logs say why. They should start, or else the script should be
 told that its nodes have too many open files."""

@@ -1,5 +1,4 @@
-# Bug M14: open.
-# Symptom: "the script was told: nothing"
+# Bug M14: fixed.
 """A script pins an actor to its own node with `soft=False`, as programs do to keep files beside the driver, and
 that node dies. The script moves to another node, and its next call waits for ever. placement.md says that it is
 warned, and it is not. It should be, or get an error, within 30 s. The control pins the actor to another node and

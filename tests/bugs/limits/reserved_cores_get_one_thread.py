@@ -1,5 +1,4 @@
-# Bug M12: open.
-# Symptom: "got [1, 1]"
+# Bug M12: fixed.
 """A task reserves four cores for its linear algebra. No fault. `OMP_NUM_THREADS` says 4, but NumPy computes on one
 thread, and three cores idle. It should have four. A task of one core should still have one."""
 
