@@ -237,6 +237,7 @@ class _Restore:
 
     def make_places(self) -> None:
         for path, entry in self._listing.items():
+            segments.take_back(path, entry.inode, entry.born_ns)
             found = _stamp_of(path)
             if found and found[:2] == (entry.inode, entry.born_ns):
                 self._in_place.add(path)

@@ -23,6 +23,41 @@ from upwell._worker.inputs import disks, owned
 _FOLDER = os.path.realpath("/dev/shm")
 _TRACKER_WAIT_S = 1
 """A tracker lives on with a frozen worker, or with a child that has outlived a dead one."""
+_ASIDE = ".upwell-attached-"
+_TRACKERS_COMMAND = "from multiprocessing.resource_tracker import"
+_IN_THE_TRACKER = f"""
+import contextlib, fcntl, multiprocessing.resource_tracker, os, signal, time
+
+def is_attached(path):
+    with contextlib.suppress(OSError), open(path, "rb") as segment:
+        try:
+            fcntl.fcntl(segment, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        except BlockingIOError:
+            return True
+    return False
+
+def remove(name):
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    if not is_attached(path := os.path.join({_FOLDER!r}, name.lstrip("/"))):
+        return os.remove(path)
+    os.rename(path, aside := os.path.join({_FOLDER!r}, {_ASIDE!r} + str(os.stat(path).st_ino)))
+    waiting.append(aside)
+
+def remove_once_detached():
+    if waiting and not os.fork():
+        os.setsid()
+        os.closerange(0, 3)
+        for aside in waiting:
+            while is_attached(aside):
+                time.sleep(0.5)
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(aside)
+
+waiting = []
+multiprocessing.resource_tracker._CLEANUP_FUNCS["shared_memory"] = remove
+"""
+"""A dead maker's segment that others still have is only put aside, so that the maker can come back to that very one.
+The kernel grants that lease only while nobody else has the file open or mapped."""
 _remade: dict[str, str] = {}
 """Each with its name now. Only these go to the resource tracker. One that has outlived its maker may be meant to."""
 renamed: list[str] = []
@@ -33,6 +68,7 @@ is_trial = False
 
 def install() -> None:
     when_imported("_posixshmem", _note_creations)
+    when_imported("multiprocessing.util", _instruct_tracker)
     when_imported("multiprocessing.resource_tracker", _track_only_own)
 
 
@@ -53,6 +89,28 @@ def _note_creations(module: Any) -> None:
         return descriptor
 
     module.shm_open = shm_open
+
+
+def _instruct_tracker(module: Any) -> None:
+    real = module.spawnv_passfds
+
+    @functools.wraps(real)
+    def spawnv_passfds(path: Any, args: list[Any], passfds: Any) -> Any:
+        if isinstance(args[-1], str) and args[-1].startswith(_TRACKERS_COMMAND):
+            args = [*args[:-1], f"{_IN_THE_TRACKER}try: {args[-1]}\nfinally: remove_once_detached()"]
+        return real(path, args, passfds)
+
+    module.spawnv_passfds = spawnv_passfds
+
+
+def take_back(path: str, inode: int, born_ns: int) -> None:
+    """Gives its name again to one that the tracker of the job's last worker has put aside."""
+    aside = os.path.join(_FOLDER, f"{_ASIDE}{inode}")
+    if is_segment(path) and not is_trial and not disks.is_debugging() and (disks.birth_of(aside) or 0) == born_ns:
+        with contextlib.suppress(FileNotFoundError, FileExistsError):
+            os.link(aside, path)
+            _remade[path] = _name_of(path)
+            os.remove(aside)
 
 
 def _track_only_own(module: Any) -> None:
