@@ -72,6 +72,10 @@ class Leftovers:
     def release_command(number: int) -> None:
         """Takes the mark off, so that its processes outlast the worker."""
     @staticmethod
+    def release_as(number: int, name: int) -> None: ...
+    @staticmethod
+    def end_named(name: int) -> None: ...
+    @staticmethod
     def release_set_apart() -> None:
         """The same for those that have a process group of their own."""
     @staticmethod

@@ -17,6 +17,8 @@ use rustix::process::{Pid, PidfdFlags, Signal, getpgid, getpid, pidfd_open, pidf
 pub struct Mark(pub u64);
 
 const TAG: u64 = 0b01 << 62;
+/// Of a process that has been released under a name.
+const NAME_TAG: u64 = 0b10 << 62;
 const PID_SHIFT: u32 = 40;
 const COMMAND_BITS: u32 = 20;
 /// A process holds its ports and locks until its memory has been freed. One that is stuck on a disk may never end.
@@ -75,13 +77,34 @@ pub enum Spared<'a> {
 }
 
 pub fn release(worker: Pid, spared: Spared) {
+    replace_marks(worker, spared, libc::RLIM_INFINITY);
+}
+
+/// Releases what one of this worker's commands has left, so that only [`end_named`] ends it.
+pub fn release_as(command: u64, name: u64) {
+    replace_marks(getpid(), Spared::Command(command), NAME_TAG | name >> 2);
+}
+
+/// Kills all that has been released under this name, and waits for it.
+pub fn end_named(name: u64) {
+    let is_named = |pid| limit_of(pid).is_some_and(|limit| limit.rlim_cur == NAME_TAG | name >> 2);
+    repeat_for_all(|pid| is_named(pid) && is_running(pid) && kill_if(pid, is_named));
+}
+
+/// The question is asked once the ID can no longer come to mean another process.
+fn kill_if(pid: Pid, is_meant: impl FnOnce(Pid) -> bool) -> bool {
+    let process = pidfd_open(pid, PidfdFlags::empty()).ok().filter(|_| is_meant(pid));
+    process.is_some_and(|process| pidfd_send_signal(process, Signal::KILL).is_ok())
+}
+
+fn replace_marks(worker: Pid, spared: Spared, limit: u64) {
     let (Some(own), group) = (Mark::of_worker(worker), getpgid(Some(worker))) else { return };
     let is_spared = |pid, mark: Mark| match spared {
         Spared::AllBut(kept) => mark.is_kin_of(own) && kept.iter().all(|number| mark != own.for_command(*number)),
         Spared::SetApart => mark.is_kin_of(own) && getpgid(Some(pid)) != group,
         Spared::Command(number) => mark == own.for_command(number),
     };
-    repeat(|pid, mark| pid != worker && is_spared(pid, mark) && set_limit(pid, libc::RLIM_INFINITY));
+    repeat(|pid, mark| pid != worker && is_spared(pid, mark) && set_limit(pid, limit));
 }
 
 /// Whether this worker's descendants are just the processes that would end with it, so that its image may hold them.
@@ -136,18 +159,21 @@ pub fn sweep(doomed: Option<Pid>) {
         if is_alive(mark) || !is_running(pid) || !is_in_this_namespace(pid) || is_janitor(pid) {
             return false;
         }
-        let process = pidfd_open(pid, PidfdFlags::empty()).ok().filter(|_| Mark::of(pid) == Some(mark));
-        process.is_some_and(|process| pidfd_send_signal(process, Signal::KILL).is_ok())
+        kill_if(pid, |pid| Mark::of(pid) == Some(mark))
     });
 }
 
 /// Offers each marked process to `act`, until that acts on none. One may have forked meanwhile.
 fn repeat(mut act: impl FnMut(Pid, Mark) -> bool) {
+    repeat_for_all(|pid| Mark::of(pid).is_some_and(|mark| act(pid, mark)));
+}
+
+fn repeat_for_all(mut act: impl FnMut(Pid) -> bool) {
     let began = Instant::now();
     loop {
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
         let pids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
-        let count = pids.filter(|pid| Mark::of(*pid).is_some_and(|mark| act(*pid, mark))).count();
+        let count = pids.filter(|pid| act(*pid)).count();
         if count == 0 || began.elapsed() > PATIENCE {
             return;
         }

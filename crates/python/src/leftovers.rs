@@ -30,6 +30,16 @@ impl Leftovers {
     }
 
     #[staticmethod]
+    fn release_as(number: u64, name: u64) {
+        leftovers::release_as(number, name);
+    }
+
+    #[staticmethod]
+    fn end_named(name: u64) {
+        leftovers::end_named(name);
+    }
+
+    #[staticmethod]
     fn release_set_apart() {
         leftovers::release(getpid(), Spared::SetApart);
     }

@@ -193,6 +193,10 @@ class HostedActor:
             raise ActorUnavailableError(f"The actor {self.cls.__name__} has started again from its constructor.")
         return method_of(self._instance, self.cls, name)  # type: ignore[no-any-return]
 
+    def is_being_rebuilt(self) -> bool:
+        """By its constructor or from a pickle, after a failure."""
+        return self.recovered and self._instance is None
+
     def keeps_no_history(self) -> bool:
         return hasattr(self, "settings") and self.settings.keeps_no_history
 

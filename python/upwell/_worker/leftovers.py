@@ -19,14 +19,19 @@ from typing import Any
 
 from upwell._native import Leftovers
 from upwell._process import process
-from upwell._recording import unrecorded
+from upwell._recording import site_of, unrecorded
+from upwell._worker.checkpoints import segments
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import commands
+from upwell._worker.inputs import commands, disks
 
 has_started = False
 """A process has been started since the last task or checkpoint."""
 _running: dict[int, weakref.ref[Any]] = {}
 """Each `Popen` that has not been seen to end, by the number of its command."""
+_names: dict[int, int | None] = {}
+"""Of the same commands, if they are an actor's. Each stands for the actor and the words."""
+_begun_anew: set[int] = set()
+"""The names of those that this worker has started in order to bring its actor back."""
 _numbers = itertools.count(1)
 may_carry_children = True
 """As of the last snapshot."""
@@ -77,6 +82,8 @@ def _release_unkept() -> None:
     for number, reference in list(_running.items()):
         if (popen := reference()) is None or popen in sys.modules["subprocess"]._active:
             _running.pop(number, None)
+            if name := _names.pop(number, None):
+                Leftovers.release_as(number, name)
     Leftovers.release_all_but(list(_running))
 
 
@@ -131,8 +138,20 @@ def _command() -> Iterator[int]:
         Leftovers.begin_command(0)
 
 
+def _claim_name(words: Any) -> int | None:
+    """An actor that starts a command again as it is being brought back takes the first for lost, so that is ended."""
+    if not (actor := process.actor) or process.is_script:
+        return None
+    name = site_of(actor.id, words)
+    if actor.is_being_rebuilt() and name not in _begun_anew and not segments.is_trial and not disks.is_debugging():
+        _begun_anew.add(name)
+        Leftovers.end_named(name)
+    return name
+
+
 def _release(number: int) -> None:
     if _running.pop(number, None):
+        _names.pop(number, None)
         Leftovers.release_command(number)
 
 
@@ -140,9 +159,11 @@ def _adapt(subprocess: Any) -> None:
     execute, handle_end = subprocess.Popen._execute_child, subprocess.Popen._handle_exitstatus
 
     @functools.wraps(execute)
-    def executing(self: Any, *args: Any, **keywords: Any) -> None:
+    def executing(self: Any, words: Any, *args: Any, **keywords: Any) -> None:
+        name = _claim_name(words)
         with _command() as number:
-            execute(self, *args, **keywords)
+            execute(self, words, *args, **keywords)
+        _names[number] = name
         self._upwell_number, _running[number] = number, weakref.ref(self)
 
     @functools.wraps(handle_end)
