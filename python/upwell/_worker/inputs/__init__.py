@@ -25,6 +25,7 @@ from upwell._worker.inputs import (
     numpy_clock,
     parallel,
     pools,
+    process_groups,
     processes,
     queues,
     responses,
@@ -47,6 +48,7 @@ def install() -> None:
     hashes.install()
     handlers.install()
     parallel.install()
+    process_groups.install()
     wandb_runs.install()
 
 
