@@ -58,6 +58,7 @@ pub enum Function {
     Dup,
     ChangeFolder,
     Read,
+    Semaphore,
     Kill,
     Raise,
     /// One whose every call is a draw.
@@ -94,6 +95,14 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         }
         _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
         Function::Read | Function::Adopt => return pipes::note_read(arguments[0] as c_int),
+        Function::Semaphore => {
+            // Python's own module is watched from Python, which knows what tells a child nothing.
+            let is_pythons = || {
+                text_at(look_up(caller as _).dli_fname.addr())
+                    .is_some_and(|it| it.to_string_lossy().contains("/_multiprocessing."))
+            };
+            return pipes::note_semaphore(arguments[0], is_pythons);
+        }
         Function::Kill => {
             former_pids::translate_pid(&mut arguments[0]);
             return acts::handle_kill(arguments[0] as c_int, arguments[1] as c_int);

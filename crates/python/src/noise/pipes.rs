@@ -1,4 +1,4 @@
-//! Notices that a child's native code reads a pipe or a socket that its siblings may have too. It takes no lock.
+//! Notices that a child's native code reads a pipe, a socket or a semaphore that its siblings may have too. It takes no lock.
 
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -39,6 +39,15 @@ pub fn note_read(descriptor: c_int) {
     }
 }
 
+pub fn note_semaphore(address: usize, is_accounted_for: impl FnOnce() -> bool) {
+    // SAFETY: the function that is about to be called takes it for glibc's semaphore, whose third word says so.
+    let is_shared = || unsafe { *(address as *const i32).add(2) } != 0;
+    if IS_WATCHING.load(Relaxed) && !has_read() && is_shared() && !is_accounted_for() {
+        HAS_READ.store(true, Relaxed);
+    }
+}
+
+/// Where nothing is seen, it may have.
 pub fn has_read() -> bool {
-    HAS_READ.load(Relaxed)
+    HAS_READ.load(Relaxed) || !cfg!(all(target_arch = "x86_64", target_env = "gnu"))
 }

@@ -62,7 +62,7 @@ macro_rules! replacement {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 47] = [
+static STUBS: [Stub; 52] = [
     replacement!(c"wait4", child_waits::wait4, child_waits::WAIT4),
     replacement!(c"waitid", child_waits::waitid, child_waits::WAITID),
     replacement!(c"wait3", child_waits::wait3),
@@ -104,6 +104,11 @@ static STUBS: [Stub; 47] = [
     stub!(C, c"recv", Read),
     stub!(C, c"recvfrom", Read),
     stub!(C, c"recvmsg", Read),
+    stub!(C, c"sem_wait", Semaphore),
+    stub!(C, c"sem_trywait", Semaphore),
+    stub!(C, c"sem_timedwait", Semaphore),
+    stub!(C, c"sem_clockwait", Semaphore),
+    stub!(C, c"sem_getvalue", Semaphore),
     stub!(C, c"kill", Kill),
     stub!(C, c"raise", Raise),
     stub!(C, c"arc4random", Generator),
