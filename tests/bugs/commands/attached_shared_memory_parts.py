@@ -24,12 +24,18 @@ def main():
     maker = Board.remote(name := os.path.basename(DIR), 8)
     get(maker.add.remote(1))
     get((other := Board.remote(name)).add.remote(1))
-    _, pid = get(maker.add.remote(0))
-    if not CONTROL:
-        os.kill(pid, signal.SIGKILL)
-    found = [get(maker.add.remote(1))[0], get(other.add.remote(0))[0]]
-    Path("/dev/shm", name).unlink(missing_ok=True)
-    return differs(found, [3, 3])
+    found = []
+    for _ in range(2):
+        _, pid = get(maker.add.remote(0))
+        if not CONTROL:
+            os.kill(pid, signal.SIGKILL)
+        found += [get(maker.add.remote(1))[0], get(other.add.remote(0))[0]]
+    inode = Path("/dev/shm", name).stat().st_ino
+    ray.kill(maker)
+    assert until(lambda: not Path("/dev/shm", name).exists())
+    ray.kill(other)
+    assert until(lambda: all(it.inode() != inode for it in os.scandir("/dev/shm")))
+    return differs(found, [3, 3, 4, 4])
 
 
 run(main)
