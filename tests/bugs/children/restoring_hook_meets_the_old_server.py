@@ -1,5 +1,4 @@
-# Bug O425: open.
-# Symptom: "got [7, 8, 9], expected"
+# Bug O425: fixed.
 """An actor starts its simulator and keeps no `Popen`. Its hook for restoring starts another, and steps it as far. Its
 worker alone is killed, and the first simulator, which a checkpoint had passed, lives on. It should go on from 4."""
 

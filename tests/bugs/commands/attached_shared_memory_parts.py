@@ -1,5 +1,4 @@
-# Bug K140: open.
-# Symptom: "got [3, 2], expected [3, 3]"
+# Bug K140: fixed.
 """One actor makes a segment of shared memory and another attaches it. The maker's worker dies, and Python's tracker
 removes the segment. The maker comes back with a new one, which the other does not share. Right: each sees all
 writes."""

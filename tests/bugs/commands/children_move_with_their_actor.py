@@ -1,7 +1,7 @@
 # Bug K670: fixed.
 # It takes a minute or so.
-"""Actors keep children of several kinds, which draw what no replay would. Their machine is lost, with its temporary folder
-and its shared memory. Right: each goes on, on another machine, with all that its children had drawn."""
+"""Actors keep children of several kinds, which draw what no replay would. Their machine is lost, with its temporary
+folder and its shared memory. Right: each goes on elsewhere, with all that its children had drawn."""
 
 from _own_disks import *
 

@@ -1,5 +1,4 @@
-# Bug F85: open.
-# Symptom: "jobs: got ['idle', 'idle'], expected"
+# Bug F85: fixed.
 """Whichever of two children takes a semaphore by way of C does the one job. Their task loses its worker between two
 joins, and in its replay the other child takes it. Right: one of their files says that it was done."""
 

@@ -1,5 +1,4 @@
-# Bug M16: open.
-# Symptom: "neither a result nor an error"
+# Bug M16: fixed.
 # It takes a minute or so.
 """Two actors average gradients by `torch.distributed` with gloo, and one's node dies. Its replay calls
 `init_process_group` alone, and waits there for a peer that is long past it. On Ray the driver has an error in two

@@ -4,7 +4,7 @@ A replay starts it again, since it may answer by a queue, a pipe or shared memor
 reads what it read before and leaves out the changes that it made.
 
 Children that run side by side and may have heard from one another have no tapes, since a replay may share out their
-work differently.
+work differently. Their parent takes a savepoint instead, once it has seen one end.
 """
 
 from __future__ import annotations
@@ -13,8 +13,11 @@ import contextlib
 import functools
 import io
 import os
+import pickle
 import sys
 import weakref
+from collections.abc import Callable
+from types import FrameType
 from typing import Any
 
 from upwell._native import Recorder, Tape, memory_file
@@ -41,8 +44,6 @@ from upwell._worker.inputs import (
 _TAPE = site_of("process")
 _END = b"end of tape"
 """A child may be killed as it writes that."""
-_TOOK_WORK, _TOOK_NONE = b"1", b"0"
-"""The byte before it."""
 
 _running: weakref.WeakKeyDictionary[Any, tuple[Any, io.FileIO]] = weakref.WeakKeyDictionary()
 """By each one's `Popen`, its branch and the file in which it will leave its tape."""
@@ -50,6 +51,8 @@ _children: weakref.WeakSet[Any] = weakref.WeakSet()
 _accompanied: weakref.WeakSet[Any] = weakref.WeakSet()
 """Each has run beside another."""
 _is_installed = False
+save_soon: Callable[[FrameType], None] | None = None
+"""Is told where the thread stands."""
 
 
 def install() -> None:
@@ -105,16 +108,23 @@ def _watch_ends(module: Any) -> None:
         status = real(self, *args, **keywords)
         if status is not None and (ended := _running.pop(self, None)):
             with ended[1] as file:
-                branches.run_as(ended[0], _log, file.readall(), self in _accompanied)
+                report = file.readall()
+            if report.endswith(_END):
+                tape, may_have_heard, paths = pickle.loads(report)
+                if tape is not None and not (may_have_heard and self in _accompanied):
+                    branches.run_as(ended[0], _log, tape)
+                elif save_soon:
+                    for path in paths:  # Only a replay would make them on another disk.
+                        made.note(path)
+                    save_soon(sys._getframe())
         return status
 
     sites.replace(module.Popen, "poll", poll)
 
 
-def _log(tape: bytes, has_run_beside_another: bool) -> None:
-    ending = _TOOK_NONE + _END if has_run_beside_another else _END
-    if tape.endswith(ending) and Recorder.is_recording():
-        record(_TAPE, outside.keep(tape[: -len(_TOOK_NONE + _END)]))
+def _log(tape: bytes) -> None:
+    if Recorder.is_recording():
+        record(_TAPE, outside.keep(tape))
         outside.touch(len(tape))
         outside.save()
 
@@ -136,8 +146,10 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
         child.run()
     finally:
         Recorder.mount(None)
-        # What it has written to a map is written again, and so must be all that led up to that.
-        if path and outside.count_saves() > saves and not handles.has_left_a_map and os.getpid() == pid:
-            with unrecorded(), contextlib.suppress(OSError), open(path, "wb") as file:
+        if path and (outside.count_saves() > saves or handles.has_left_a_map) and os.getpid() == pid:
+            with unrecorded(), contextlib.suppress(OSError), io.BufferedWriter(io.FileIO(path, "w")) as file:
                 made.sync(made.unsynced())
-                file.write(bytes(tape.take()) + (_TOOK_WORK if siblings.may_have_heard() else _TOOK_NONE) + _END)
+                paths = [it for it in made.by_this_job() if it != path]
+                # What it has written to a map is written again, and so must be all that led up to that.
+                entries = None if handles.has_left_a_map else bytes(tape.take())
+                file.write(pickle.dumps((entries, siblings.may_have_heard(), paths)) + _END)
