@@ -22,7 +22,7 @@ from upwell._process import process
 from upwell._recording import site_of, unrecorded
 from upwell._worker.checkpoints import segments
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import commands, disks
+from upwell._worker.inputs import commands, disks, pools, processes
 
 has_started = False
 """A process has been started since the last task or checkpoint."""
@@ -98,8 +98,11 @@ class _Snapshots:
         if _has_children():
             # A script's would go on writing to the streams of the worker that restored them, and not to its output.
             may_carry_children = not process.is_script and Leftovers.is_tree_whole(self._starts_when_whole != _starts)
-            commands.note_helpers_files()
             self._starts_when_whole = _starts if may_carry_children else -1
+            may_carry_children &= not pools.may_be_changing_outside()
+            if may_carry_children:
+                commands.note_snapshot()
+                processes.note_snapshot()
         else:
             may_carry_children = True
             pass_checkpoint()

@@ -31,6 +31,7 @@ from upwell._worker.inputs import (
     entropy,
     handles,
     locations,
+    made,
     markers,
     outside,
     own_modules,
@@ -61,6 +62,8 @@ _FEEDER_EXIT_S, _TICK_S = 0.2, 0.001
 _helpers: weakref.WeakSet[Any] = weakref.WeakSet()
 after_exit: Callable[[FrameType | None], None] | None = None
 """Is told where the thread stands, when a command has just ended."""
+save_soon: Callable[[FrameType], None] | None = None
+"""Takes a savepoint at the next moment that allows one."""
 is_child = False
 """This process is a step's child, and any server on this machine may be its parent or another of those."""
 
@@ -75,11 +78,18 @@ def has_helpers() -> bool:
     return is_child or any(helper.returncode is None for helper in list(_helpers))
 
 
-def note_helpers_files() -> None:
-    """Ahead of a snapshot, after which no replay would have them make those again."""
+def note_snapshot() -> None:
     for helper in list(_helpers):
         if helper.returncode is None:
-            helper._upwell_child.note_files()
+            helper._upwell_child.note_snapshot()
+
+
+def save_past_child(paths: list[str]) -> None:
+    """One has ended that a recovery would run again, in whole or from a snapshot. It has written to the `paths`."""
+    for path in paths:  # Only a replay would make them on another disk.
+        made.note(path)
+    if save_soon:
+        save_soon(sys._getframe())
 
 
 def note_conversation() -> None:
@@ -271,7 +281,7 @@ class _Child:
         self.is_idler = trace is not None and not trace.is_lost()
         self.is_exposed = False
         """Something that is not recorded may talk to it, so a replay starts it again."""
-        self.has_timed_out = False
+        self.has_timed_out = self._is_in_snapshot = False
         self.pipes: weakref.WeakSet[_Pipe] = weakref.WeakSet()
         self.has_exited, self._has_ended = False, trace is not None
         self.pid = 0
@@ -376,7 +386,9 @@ class _Child:
             after_exit(sys._getframe())
         return answer
 
-    def note_files(self) -> None:
+    def note_snapshot(self) -> None:
+        """After that no replay would have it make its files again."""
+        self._is_in_snapshot = True
         self._watch.note_made()
 
     def note_progress(self) -> None:
@@ -395,6 +407,8 @@ class _Child:
                 member._has_ended = True
                 record(member.token, trace._replace(changed=changed, echo=(b"", b"", status) if status else None))
             outside.save()
+            if any(member._is_in_snapshot for member in members):
+                save_past_child([])
 
     def _unseen_status(self) -> int | None:
         """What its idler must end with, if nobody has waited for it. None if it is running, or has been killed."""
@@ -419,6 +433,8 @@ class _Child:
                     trace = self._watch.end()
                 record(self.token, trace._replace(echo=(output, errors, status)))
                 outside.save()
+                if self._is_in_snapshot:
+                    save_past_child([])
 
     def exit_again(self) -> None:
         if self.is_idler and self._trace and not self.has_exited:

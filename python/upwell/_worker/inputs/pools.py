@@ -10,6 +10,7 @@ import functools
 import os
 import pickle
 import sys
+import weakref
 from typing import Any
 
 from upwell._native import Recorder
@@ -31,6 +32,9 @@ _NOTE = "_upwell_note"
 
 _lately: dict[bytes, Any] = {}
 """A branch of each step that has used a pool."""
+_pools: weakref.WeakSet[Any] = weakref.WeakSet()
+_have_changed_anything: bool | None = None
+"""Of the pieces that have ended, if any has."""
 _changed: set[str] | None = None
 """In a pool's process, by the piece that is running. The empty path stands for a command or a request."""
 
@@ -38,6 +42,12 @@ _changed: set[str] | None = None
 def install() -> None:
     when_imported("multiprocessing.pool", _adapt_pools)
     when_imported("concurrent.futures.process", _adapt_executors)
+
+
+def may_be_changing_outside() -> bool:
+    """A snapshot would run such a piece again, even if its end had been logged by the time of the failure."""
+    busy = (vars(pool).get("_cache") or vars(pool).get("_pending_work_items") for pool in _pools.copy())
+    return _have_changed_anything is not False and any(busy)
 
 
 def _wrap(branch: Any, function: Any) -> Any:
@@ -141,6 +151,8 @@ def _arrive(step: bytes, number: int, result: bytes, paths: list[str]) -> Any:
 
 
 def _note(step: bytes, number: int, result: bytes, has_failed: bool, paths: list[str]) -> None:
+    global _have_changed_anything
+    _have_changed_anything = _have_changed_anything or bool(paths)
     # A result that holds a descriptor or shared memory can be received only once.
     if (branch := _lately.get(step)) and b"multiprocessing" not in result:
         branches.run_as(branch.sibling(number), _log, step, result, has_failed, paths)
@@ -153,6 +165,7 @@ def _adapt_pools(module: Any) -> None:
     def apply_async(self: Any, func: Any, *args: Any, **keywords: Any) -> Any:
         if isinstance(self, module.ThreadPool) or not (branch := branches.start("piece")):
             return real_apply(self, func, *args, **keywords)
+        _pools.add(self)
         return real_apply(self, _wrap(branch, func), *args, **keywords)
 
     def generate(self: Any, *args: Any) -> Any:
@@ -161,6 +174,7 @@ def _adapt_pools(module: Any) -> None:
         whole = None if isinstance(self, module.ThreadPool) else branches.start(f"pieces of {self._processes}")
         if not whole:
             return tasks
+        _pools.add(self)
         return (
             (job, place, _wrap(whole.sibling(site_of(whole.id, place)), function), *rest)
             for job, place, function, *rest in tasks
@@ -176,6 +190,7 @@ def _adapt_executors(module: Any) -> None:
     def submit(self: Any, function: Any, /, *args: Any, **keywords: Any) -> Any:
         if not (branch := branches.start("piece")):
             return real(self, function, *args, **keywords)
+        _pools.add(self)
         future = real(self, _wrap(branch, function), *args, **keywords)
         future.upwell_rank = branch.id
         return future

@@ -16,8 +16,6 @@ import os
 import pickle
 import sys
 import weakref
-from collections.abc import Callable
-from types import FrameType
 from typing import Any
 
 from upwell._native import Recorder, Tape, memory_file
@@ -51,8 +49,7 @@ _children: weakref.WeakSet[Any] = weakref.WeakSet()
 _accompanied: weakref.WeakSet[Any] = weakref.WeakSet()
 """Each has run beside another."""
 _is_installed = False
-save_soon: Callable[[FrameType], None] | None = None
-"""Is told where the thread stands."""
+_in_snapshot: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def install() -> None:
@@ -62,6 +59,10 @@ def install() -> None:
     when_imported("multiprocessing.process", _adapt_processes)
     for method in "fork", "forkserver":
         when_imported(f"multiprocessing.popen_{method}", _watch_ends)
+
+
+def note_snapshot() -> None:
+    _in_snapshot.update(_running.copy())
 
 
 def _forget_parent() -> None:
@@ -111,12 +112,10 @@ def _watch_ends(module: Any) -> None:
                 report = file.readall()
             if report.endswith(_END):
                 tape, may_have_heard, paths = pickle.loads(report)
-                if tape is not None and not (may_have_heard and self in _accompanied):
+                if has_tape := tape is not None and not (may_have_heard and self in _accompanied):
                     branches.run_as(ended[0], _log, tape)
-                elif save_soon:
-                    for path in paths:  # Only a replay would make them on another disk.
-                        made.note(path)
-                    save_soon(sys._getframe())
+                if not has_tape or self in _in_snapshot:
+                    commands.save_past_child(paths)
         return status
 
     sites.replace(module.Popen, "poll", poll)

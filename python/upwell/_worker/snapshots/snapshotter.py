@@ -22,7 +22,7 @@ from upwell._process import process, thread
 from upwell._recording import excused, unrecorded
 from upwell._worker.checkpoints import contents, own_files
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import changes, commands, conversations, large_files, locations, made, native_reads, processes
+from upwell._worker.inputs import changes, commands, conversations, large_files, locations, made, native_reads
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, scratch, signals, substitutes
 from upwell._worker.snapshots.cuts import Cuts
@@ -93,7 +93,7 @@ class Snapshotter:
             changes.before_removal = self._take_before_removal
             conversations.after_unlogged = self._save_soon
             commands.after_exit = self._consider_lost_files
-            processes.save_soon = self._save_soon
+            commands.save_soon = self._save_soon
             Noise.ahead_of_outputs(self._take_for_noise)
             Noise.after_threads(self._consider_threads)
             Noise.after_updates(self._consider_update)
