@@ -236,6 +236,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K371](bugs/K371-segment-outlives-its-actor.md): a segment of shared memory outlives the actor that made it.
 - [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor.
 - [K400](bugs/K400-gaps-in-the-first-upgrade.md): two gaps in the upgrade from the first release.
+- [K670](bugs/K670-children-had-no-checkpoint.md): an actor with a child process had no checkpoint.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.

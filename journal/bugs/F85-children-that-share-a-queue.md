@@ -22,6 +22,8 @@ It also counted any shared memory that a child had, so independent children appe
 
 **Cost.** Children that stop when they find an event set, or that give a lock a timeout, now append twice too. A child makes one more call of Python for each raw read and each `acquire`, and one more system call for each native read. Not measured.
 
-**Still open.** Work can still be left out if it is native code that takes the semaphore (`children_share_work_by_a_native_semaphore.py`), or that reads the pipe off x86-64 with glibc.
-A stub for semaphores has not been tried: Python's own locks and events call the same functions, and tell a child nothing.
-Only to give no tape to any child that ran beside another is sure. Every set of independent children would then append twice, which is F34 again and far commoner, so the tapes were kept.
+**Native semaphores.** Stubs ahead of `sem_wait` and its kin now count any use of a shared one by other code than Python's own (`children_share_work_by_a_native_semaphore.py`). Where there are no stubs, every child counts as having heard.
+
+**Appending twice.** Now that [a savepoint can hold the other children](../process-trees.md), their parent takes one when it sees such a child end (`children_that_share_a_queue_append_twice.py`).
+
+**Still open.** A job that can have no savepoint runs them again.

@@ -16,4 +16,6 @@
 has no failure. So is one that another process has made: a private copy would part the two in silence. To save only the pages that have changed was not tried.
 
 **The later fix.** A segment is among [its own files](../own-files.md), at any size. Only its maker gives it to the tracker, so it outlasts an attacher's death (`commands/attacher_dies_and_removes_shared_memory.py`).
-If the maker dies, it comes back with a new segment, and an attacher that lives goes on with the old (`commands/attached_shared_memory_parts.py`). To keep the tracker waiting for a successor was not tried.
+
+**Its maker's death.** It came back with a new segment, and an attacher that lived went on with the old. The tracker now only puts aside one that another process still has, which a lease tells, and removes it when the last has gone.
+A restore gives it its name again (`commands/attached_shared_memory_parts.py`). To leave the name in place would have kept a new maker from taking it. A maker that moves to another machine is still parted from the others.

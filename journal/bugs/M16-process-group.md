@@ -6,4 +6,9 @@
 
 **Cause.** Its replay calls `init_process_group` alone, and waits for a peer that is long past it.
 
-**Still open.** `tests/bugs/limits/process_group_hangs_after_a_death.py` shows it. No fix has been tried.
+**Fix.** The members agree on a token through the group's store, and each shows it for life as the name of a local socket. A replay asks every machine whether another member still does, for 3 s, and raises if so
+(`_worker/inputs/process_groups.py`). If all were lost, they form the group again as before. One whose peers have all ended for good still waits out the group's own timeout.
+
+**Weighed.** To end the survivors too, so that all are replayed, would break a program that catches the error and builds a new group. A short timeout would end members that were all lost, and are only waiting for machines.
+
+**Tests.** `limits/process_group_hangs_after_a_death.py` and `limits/process_group_is_replayed_together.py`.

@@ -6,5 +6,8 @@
 
 **Cause.** A checkpoint releases such a process, since as a rule nothing starts it again. Whether a hook will is not known until it does.
 
-**Still open.** `children/restoring_hook_meets_the_old_server.py`. No fix has been tried. A checkpoint could give the process a mark made of its actor and its command, which no sweep touches. A hook, or
-a constructor that is replayed after a fallback, would then kill it just before starting the same command.
+**Fix.** Such a process is released under a name that is made of its actor and its command, which no sweep touches. An actor that starts the same command while it is being brought back ends it first (`_worker/leftovers.py`).
+
+**What failed.** To name the daemons of commands that had ended, too. A constructor that was replayed then ended a daemon whose later requests no replay sends again: 1, 2, 3 for 4, 5, 6 in `simulator_outlives_its_worker.py`.
+
+**Test.** `children/restoring_hook_meets_the_old_server.py`.
