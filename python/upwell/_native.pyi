@@ -772,7 +772,7 @@ class Recorder:
         """Whether the call that is ending has read any input, or may have by way of C since this was last true."""
 
     @staticmethod
-    def save(*, waits: bool = True, has_marker: bool = False) -> None:
+    def save(*, waits: bool = True, has_marker: bool = False, follows_up: bool = False) -> None:
         """Sends the step's inputs so far to the log, and `waits` until they would outlive its machine."""
 
     @staticmethod
@@ -1366,6 +1366,17 @@ def has_only_changes_of(path: str, tenure: int) -> bool:
 
 def memory_file(name: str) -> int:
     """As `os.memfd_create`, which conda-forge's Python lacks."""
+
+@final
+class OpenDescriptor:
+    number: int
+    path: str
+    flags: int
+    is_file: bool
+    identity: tuple[int, int]
+
+def open_descriptors() -> list[OpenDescriptor]:
+    """It keeps the interpreter's lock."""
 
 def read_without_yielding(path: str) -> bytes:
     """It keeps the interpreter's lock, so no cut finds the file open."""

@@ -1,11 +1,14 @@
 //! Chains of deltas that go on from an image: see the `snapshot` crate.
 
-use std::ffi::c_int;
+use std::ffi::{OsString, c_int};
+use std::os::fd::BorrowedFd;
+use std::path::PathBuf;
 use std::slice;
 
 use pyo3::exceptions::PyBufferError;
 use pyo3::types::PyDict;
 use pyo3::{ffi, prelude::*};
+use rustix::fs::{FileType, fcntl_getfl, fstat};
 use upwell_snapshot::{Chain, Cut, Index, Tracking};
 
 use crate::gate::{self, Gated};
@@ -133,4 +136,32 @@ pub fn read_chain(base: Bound<PyAny>, deltas: Vec<Bound<PyAny>>) -> PyResult<(Ve
 #[pyfunction]
 pub fn read_without_yielding(path: &str) -> std::io::Result<Vec<u8>> {
     std::fs::read(path)
+}
+
+#[pyclass(module = "upwell._native", frozen, get_all)]
+pub struct OpenDescriptor {
+    number: c_int,
+    path: OsString,
+    flags: u32,
+    /// It is a regular file, and has a name.
+    is_file: bool,
+    identity: (u64, u64),
+}
+
+/// Beside a busy thread, each call of Python's own would cost a wait of 5 ms for the interpreter.
+#[pyfunction]
+pub fn open_descriptors() -> std::io::Result<Vec<OpenDescriptor>> {
+    let describe = |link: PathBuf| {
+        let number = link.file_name()?.to_str()?.parse().ok()?;
+        // SAFETY: if another thread has closed it, these calls only fail or describe another.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
+        let (status, flags) = (fstat(descriptor).ok()?, fcntl_getfl(descriptor).ok()?.bits());
+        let is_file = FileType::from_raw_mode(status.st_mode) == FileType::RegularFile && status.st_nlink > 0;
+        let path = std::fs::read_link(link).ok()?.into();
+        Some(OpenDescriptor { number, path, flags, is_file, identity: (status.st_dev, status.st_ino) })
+    };
+    upwell_interpose::exempt(|| {
+        let links: Vec<_> = std::fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.path()).collect();
+        Ok(links.into_iter().filter_map(describe).collect())
+    })
 }

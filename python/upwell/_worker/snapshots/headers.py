@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import contextlib
-import fcntl
 import os
 import re
 import sys
 from collections.abc import Collection
 from typing import Any
 
+from upwell._native import OpenDescriptor, open_descriptors
 from upwell._process import attached, process
 from upwell._worker import leftovers
 from upwell._worker.checkpoints import own_files
@@ -47,44 +46,27 @@ def is_task_or_script() -> bool:
 
 
 def _outputs() -> list[str]:
-    paths = [os.readlink("/proc/self/cwd")]
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):
-            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
-                paths.append(os.readlink(f"/proc/self/fd/{descriptor}"))
-    return [path for path in paths if os.path.isabs(path)]
+    written = [it.path for it in open_descriptors() if it.flags & os.O_ACCMODE == os.O_WRONLY]
+    return [path for path in (os.readlink("/proc/self/cwd"), *written) if os.path.isabs(path)]
 
 
-def _standard_streams() -> dict[int, Any]:
-    streams = {}
-    for descriptor in 0, 1, 2:
-        with contextlib.suppress(OSError):
-            status = os.fstat(descriptor)
-            streams[descriptor] = status.st_dev, status.st_ino
-    return streams
-
-
-def _gauges() -> list[int]:
-    found = []
-    for name in os.listdir("/proc/self/fd"):
-        with contextlib.suppress(OSError):
-            if _GAUGES.fullmatch(os.readlink(f"/proc/self/fd/{name}")):
-                found.append(int(name))
-    return found
+def _standard_streams(descriptors: list[OpenDescriptor]) -> dict[int, Any]:
+    return {it.number: it.identity for it in descriptors if it.number <= 2}
 
 
 def note_streams() -> None:
     """The standard ones are those that a node has just given this process."""
     global _streams
-    _streams = _standard_streams()
+    _streams = _standard_streams(open_descriptors())
 
 
 def exclusions(left: Collection[int]) -> dict[str, Any]:
     """The options of a capture that leaves these descriptors, and the engine's own things, to the restored process."""
-    streams = _standard_streams()
+    streams = _standard_streams(descriptors := open_descriptors())
+    gauges = [it.number for it in descriptors if _GAUGES.fullmatch(it.path)]
     return {
         "inherit_fds": [it for it in streams if it in left or streams[it] == _streams.get(it)],
-        "leave_fds": [it for it in (*left, *_gauges()) if it not in streams],
+        "leave_fds": [it for it in (*left, *gauges) if it not in streams],
         "leave_mappings": _STORE_MAPPINGS,
         "cache_mappings": _CACHE_MAPPINGS,
         "carries_children": leftovers.may_carry_children,

@@ -8,15 +8,13 @@ had locked. So a cut is of no use once another process has written there.
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import io
 import os
 import re
-import stat
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from upwell._native import CoveredChanges, Noise
+from upwell._native import CoveredChanges, Noise, open_descriptors
 from upwell._worker.inputs import disks, handles, maps, owned
 from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import Identity, Lock
@@ -70,11 +68,10 @@ def _stamp_of(path: str) -> tuple[int, int] | None:
 
 
 def _open_files() -> Iterator[_File]:
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):
-            is_file = descriptor > 2 and stat.S_ISREG((status := os.fstat(descriptor)).st_mode) and status.st_nlink
-            if is_file and not (path := os.readlink(f"/proc/self/fd/{descriptor}")).startswith("/proc/"):
-                yield _File(descriptor, path, fcntl.fcntl(descriptor, fcntl.F_GETFL), locked_files.locks_of(descriptor))
+    for it in open_descriptors():
+        if it.number > 2 and it.is_file and not it.path.startswith("/proc/"):
+            with contextlib.suppress(OSError):
+                yield _File(it.number, it.path, it.flags, locked_files.locks_of(it.number))
 
 
 def _writable_maps() -> list[tuple[str, tuple[int, int]]]:
