@@ -169,7 +169,7 @@ impl Gate {
             (Position::Ajar, _, Op::Flush) => false,
             (Position::Ajar, class, _) => class == Class::Output,
             // The job would be replayed first, and that must know of the change.
-            (.., Op::Inputs { is_provisional: true, .. }) if self.is_in_reserve && self.is_settled() => {
+            (.., Op::Inputs { is_provisional: true, .. } | Op::Flush) if self.is_in_reserve && self.is_settled() => {
                 self.release(None, self.held.len());
                 false
             }
@@ -313,10 +313,10 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// As [`Session::uncover`], for a thread that can wait for a cut. That finds it in its change, and is kept in reserve.
-    /// A change that `follows_up` the last, as one of a run of appends does, can do with that one's cut.
+    /// A save that only `follows_up` a change, or precedes one that may be made twice, can do with an earlier such cut.
     pub fn cut_for_change(&mut self, follows_up: bool) {
         self.gate.changes += 1;
-        if follows_up && self.gate.is_in_reserve { self.wish_for_cut() } else { self.demand_cut() }
+        if follows_up && self.gate.is_in_reserve { self.wish_for_cut() } else { _ = self.hurry_cut() }
     }
 
     /// Whether the next cut can be a delta, as far as the node goes.
@@ -326,7 +326,7 @@ impl<I: RecordedInputs> Session<I> {
 
     /// For a thread that is about to wait for one. Returns false if the gate is open.
     pub fn hurry_cut(&mut self) -> bool {
-        self.ask_for_cut();
+        self.demand_cut();
         self.gate.is_urgent = self.gate.position != Position::Open;
         self.gate.is_urgent
     }

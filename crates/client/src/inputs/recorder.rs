@@ -279,9 +279,9 @@ impl<'a> Recorder<'a> {
     }
 
     /// The same for a thread that can wait for a cut, so that the job's chain stays of use.
-    pub fn save_with_cut(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
+    pub fn save_with_cut(self, host: &impl Host, waits: bool, has_marker: bool, follows_up: bool) -> Result<(), Error> {
         let Some(session) = self.session() else { return Ok(()) };
-        session.author.exchange.open()?.session.cut_for_change(!waits);
+        session.author.exchange.open()?.session.cut_for_change(follows_up || !waits);
         self.save_tape(host, waits, has_marker)?;
         crate::Gate(session).await_release(host)
     }

@@ -105,7 +105,7 @@ impl<'a> Gate<'a> {
 
     /// Has a cut taken. If it `waits`, that has then been saved, or else the chain is known to be behind.
     pub fn cover(self, host: &impl Host, waits: bool) -> Result<(), Error> {
-        self.0.author.exchange.open()?.session.ask_for_cut();
+        self.0.author.exchange.open()?.session.demand_cut();
         if waits {
             return self.0.flush(host);
         }

@@ -65,7 +65,7 @@ impl Tape {
         }
         // A replay would repeat its covered changes, so the job keeps to its cuts.
         let _covering = held::Covering::begin();
-        let is_saved = self.recorder.save_with_cut(&self, true, false).is_ok();
+        let is_saved = self.recorder.save_with_cut(&self, true, false, false).is_ok();
         held::await_locks();
         is_saved
     }

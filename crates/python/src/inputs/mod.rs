@@ -183,9 +183,11 @@ impl Recorder {
     }
 
     #[staticmethod]
-    #[pyo3(signature = (*, waits=true, has_marker=false))]
-    fn save(py: Python, waits: bool, has_marker: bool) -> PyResult<()> {
-        recorder().map_or(Ok(()), |it| it.save_with_cut(&Interpreter::new(py), waits, has_marker)).or_raise()
+    #[pyo3(signature = (*, waits=true, has_marker=false, follows_up=false))]
+    fn save(py: Python, waits: bool, has_marker: bool, follows_up: bool) -> PyResult<()> {
+        recorder()
+            .map_or(Ok(()), |it| it.save_with_cut(&Interpreter::new(py), waits, has_marker, follows_up))
+            .or_raise()
     }
 
     #[staticmethod]

@@ -381,7 +381,7 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
         return _raw.connect(sock, address)
     if past and not recall(site ^ _WAS_SILENT):
         repeats.allow(f"a connection to {f'{host}:{address[1]}' if isinstance(address, tuple) else address}")
-    outside.save_news()
+    outside.save_news(only_reads=True)
     _open[id(sock)] = _Conversation(functools.partial(_log, request, site), site)
     try:
         return excused(_raw.connect)(sock, address)

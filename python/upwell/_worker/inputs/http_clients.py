@@ -67,7 +67,7 @@ class _Exchange:
                     repeats.allow(f"a {method} request to {getattr(url, 'host', 'a server')}")
             elif is_watched:
                 repeats.note_begun(self._site)
-            outside.save_news()
+            outside.save_news(only_reads=not self._is_change)
 
     def _begin(self) -> Request:
         return Request(self._site)
@@ -470,6 +470,10 @@ def _adapt_httpx(httpx: Any) -> None:
         exchange.log_head()
         return live
 
+    def terms(request: Any, upload: _Upload) -> tuple[str | None, bool]:
+        is_safe = request.method in responses.SAFE_METHODS
+        return None if is_safe else f"a {request.method} request to {request.url.host}", upload.has_ended
+
     def handle(self: Any, request: Any) -> Any:
         if not (asker := outside.asker()) or not _is_logged(request.url.host, request.headers):
             return real(self, request)
@@ -479,7 +483,7 @@ def _adapt_httpx(httpx: Any) -> None:
             upload.skip(exchange.sent or upload.state())
             return respond(exchange, ask=ask)
         with exchange.failing(), unrecorded(), body_as(request, None if upload.has_ended else upload):
-            response = real(self, request)
+            response = repeats.across_restores(functools.partial(real, self, request), *terms(request, upload))
         return respond(exchange, response)
 
     async def handle_async(self: Any, request: Any) -> Any:
@@ -503,7 +507,9 @@ def _adapt_httpx(httpx: Any) -> None:
                 await upload.skip_async(exchange.sent)
             return respond(exchange, await _live(None), ask)
         with exchange.failing():
-            return respond(exchange, await (_live(fetch) if upload.has_ended else upload.feed(fetch)))
+            while True:
+                with repeats.AcrossRestore(*terms(request, upload)):
+                    return respond(exchange, await (_live(fetch) if upload.has_ended else upload.feed(fetch)))
 
     async def send(self: Any, request: Any, *, real: Any = httpx.AsyncClient.send, **options: Any) -> Any:
         request.extensions[_IS_STREAMED] = bool(options.get("stream"))

@@ -174,7 +174,7 @@ class Request:
         kept = _store_if_large(whole)
         Recorder.record(self._site, pickle.dumps(_Large(kept)) if kept else whole)
         if self.was_begun:
-            save(self._path)
+            save(self._path, follows_up=True)
 
 
 def raised(error: Exception) -> _Raised:
@@ -192,7 +192,7 @@ def observe(site: int, act: Callable[[], T], path: str | None = None) -> T:
     return request.outcome() if request.is_logged else request.carry_out(act)  # type: ignore[no-any-return]
 
 
-def save(path: str | None = None, *, is_done: bool = True, waits: bool = True) -> None:
+def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, follows_up: bool = False) -> None:
     """For the sake of a change, which may be to just one `path`. An empty one stands for a memory map."""
     global _saves
     _saves += 1
@@ -202,7 +202,7 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True) -
     if (strand := here.strand) and strand.is_background:
         with strand.turns.mutex:
             strand.record_inputs()
-    Recorder.save(waits=waits, has_marker=has_marker)
+    Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
 
 
 def _is_in_unrecorded_task() -> bool:
@@ -219,11 +219,11 @@ def count_saves() -> int:
     return _saves
 
 
-def save_news(path: str | None = None) -> None:
+def save_news(path: str | None = None, *, only_reads: bool = False) -> None:
     """Ahead of a change that may as well be made twice, provided that it is the same change."""
     markers.note_change(path, is_done=False)
     if (here.strand and here.strand.is_background) or (Recorder.usage() or (1,))[0]:
-        save(path, is_done=False)
+        save(path, is_done=False, follows_up=only_reads)
 
 
 def asker(depth: int = 1) -> tuple[FrameType, Author] | None:

@@ -7,11 +7,13 @@ told, unless its step has asked for no retries. See journal/unknown-outcomes.md.
 from __future__ import annotations
 
 import os
+from collections.abc import Callable
 from typing import Any
 
 from upwell._interface import decode
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of
+from upwell._worker.inputs import outside
 from upwell.exceptions import OutcomeUnknownError
 
 
@@ -33,6 +35,28 @@ def allow(what: str) -> None:
             "It is not made again, since no retries were asked for."
         )
     tell(what)
+
+
+class AcrossRestore:
+    """Swallows the error of a request whose connection a restore from a cut has reset, so that it can be made again."""
+
+    def __init__(self, change: str | None, can_repeat: bool) -> None:
+        self._change, self._can_repeat, self._restores = change, can_repeat, outside.restores
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> bool:
+        is_repeated = isinstance(error, Exception) and self._can_repeat and outside.restores != self._restores
+        if is_repeated and self._change:
+            allow(self._change)
+        return is_repeated
+
+
+def across_restores(request: Callable[[], Any], change: str | None, can_repeat: bool) -> Any:
+    while True:
+        with AcrossRestore(change, can_repeat):
+            return request()
 
 
 def tell(what: str) -> None:

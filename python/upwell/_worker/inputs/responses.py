@@ -139,7 +139,7 @@ def _adapt(client: Any) -> None:
         else:
             if is_watched and not was_begun:
                 repeats.note_begun(exchange.site)
-            outside.save_news()
+            outside.save_news(only_reads=exchange.method in SAFE_METHODS)
 
             def send_head() -> None:
                 exchange.allow()
