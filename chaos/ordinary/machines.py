@@ -12,28 +12,26 @@ from chaos.ordinary.cluster import Cluster, until
 
 OWN_DISK = Path("/mnt")
 NODES = 4
-_WITH_OWN_DISKS = [
-    *("unshare", "--mount", "sh", "-c"),
-    f'for disk in {OWN_DISK} /media /dev/shm; do mount -t tmpfs own $disk; done; TMPDIR=/media exec "$@"',
-    "sh",
-]
 
 
 class Machines(Cluster):
-    """The first node is the driver's, and runs nothing. Each other has `OWN_DISK`, a temporary folder and /dev/shm."""
+    """Each has `OWN_DISK` and a temporary folder. The first has no cores, and shares /dev/shm with the driver."""
 
     def _found(self) -> str:
         self._folder.mkdir()
         self._nodes: dict[int, subprocess.Popen] = {}
         os.environ["UPWELL_KEY_FILE"] = str(self._folder / "key")
-        self._start(1, [], "--cpus", 0)
+        self._start(1, "--cpus", 0)
         log = self._folder / "1.log"
         self.address = until(lambda: re.search(r"Address: (\S+)", log.read_text()), "no cluster was founded")[1]
         self._make_whole()
         return self.address
 
-    def _start(self, number: int, wrapper: list[str], *flags: object) -> None:
-        words = [*wrapper, sys.executable, "-m", "upwell", "node", "--dir", self._folder / str(number), *flags]
+    def _start(self, number: int, *flags: object) -> None:
+        disks = f"{OWN_DISK} /media" + " /dev/shm" * (number > 1)
+        mount = f'for disk in {disks}; do mount -t tmpfs own $disk || exit; done; TMPDIR=/media exec "$@"'
+        words = ["unshare", "--mount", "sh", "-c", mount, "sh"]
+        words += [sys.executable, "-m", "upwell", "node", "--dir", self._folder / str(number), *flags]
         words += ["--id", f"{number:08x}", "--machine", f"m{number}", "--listen", f"127.0.0.1:{7732 + number}"]
         words += ["--key-file", self._folder / "key", "--store-bytes", 1 << 30]
         with (self._folder / f"{number}.log").open("a") as log:
@@ -42,7 +40,7 @@ class Machines(Cluster):
     def _start_dead_nodes(self) -> None:
         for number in range(2, NODES + 1):
             if number not in self._nodes or self._nodes[number].poll() is not None:
-                self._start(number, _WITH_OWN_DISKS, "--cpus", self._cpus, "--join", self.address)
+                self._start(number, "--cpus", self._cpus, "--join", self.address)
         until(lambda: len(self._status()["nodes"]) == NODES, "a node did not join")
 
     def _where(self) -> list[str]:

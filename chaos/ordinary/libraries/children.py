@@ -1,9 +1,15 @@
 """Child processes."""
 
+import gzip
 import multiprocessing
+import os
+import signal
 import subprocess
 import sys
+import zlib
 from concurrent.futures import ProcessPoolExecutor
+from itertools import chain, repeat
+from multiprocessing.sharedctypes import Synchronized
 
 import numpy as np
 
@@ -142,3 +148,90 @@ class TerminalSession(Workload):
     def finish(self) -> object:
         self.child.sendeof()
         return self.child.wait()
+
+
+class UnseededLoader(Unrepeatable):
+    """Each epoch has new workers, whose batches come by shared memory."""
+
+    def set_up(self) -> None:
+        import torch
+
+        loader = torch.utils.data.DataLoader(range(9), num_workers=2, collate_fn=lambda _: torch.rand(5000))
+        self.batches, self.taken = chain.from_iterable(repeat(loader)), []
+
+    def step(self, number: int) -> object:
+        self.taken.append(next(self.batches))
+        return self.taken[-1].sum().item()
+
+    def finish(self) -> object:
+        return [batch.sum().item() for batch in self.taken]
+
+
+def _sample(samples: multiprocessing.Queue, made: Synchronized) -> None:
+    while True:
+        with made.get_lock():
+            made.value += 1
+            sample = made.value, os.urandom(4)
+        samples.put(sample)
+
+
+class SpawnedSamplers(Unrepeatable):
+    def set_up(self) -> None:
+        spawning = multiprocessing.get_context("spawn")
+        self.samples, self.made, self.taken = spawning.Queue(4), spawning.Value("i"), {}
+        self.children = [spawning.Process(target=_sample, args=(self.samples, self.made)) for _ in range(2)]
+        for child in self.children:
+            child.start()
+
+    def step(self, number: int) -> object:
+        serial, self.taken[serial] = sample = self.samples.get()
+        return sample
+
+    def finish(self) -> object:
+        for child in self.children:
+            child.terminate()
+            child.join()
+            assert child.exitcode == -signal.SIGTERM
+        return list(self.taken.items())
+
+
+class UnseededCarts(Unrepeatable):
+    def set_up(self) -> None:
+        import gymnasium
+
+        self.carts, self.places = gymnasium.make_vec("CartPole-v1", 2, vectorization_mode="async"), []
+        self.carts.reset()
+
+    def step(self, number: int) -> object:
+        self.places.append(self.carts.step(self.carts.action_space.sample())[0].tolist())
+        return self.places[-1]
+
+    def finish(self) -> object:
+        self.carts.close()
+        return self.places
+
+
+class CompressingChild(Workload):
+    """As frames are piped to an encoder."""
+
+    def set_up(self) -> None:
+        self.child = subprocess.Popen(f"gzip -1 > {self.shared}/frames.gz", shell=True, stdin=subprocess.PIPE)
+
+    def step(self, number: int) -> object:
+        return self.child.stdin.write(np.random.default_rng(number).bytes(30_000))
+
+    def finish(self) -> object:
+        self.child.stdin.close()
+        return self.child.wait(), zlib.crc32(gzip.decompress((self.shared / "frames.gz").read_bytes()))
+
+
+class ShellSession(Unrepeatable):
+    def set_up(self) -> None:
+        self.shell = subprocess.Popen("bash", stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+
+    def step(self, number: int) -> object:
+        print('now=$(date +%N); all="$all $now"; echo $now', file=self.shell.stdin)
+        return self.shell.stdout.readline().strip()
+
+    def finish(self) -> object:
+        return self.shell.communicate("echo $all\n")[0].split()
