@@ -500,6 +500,25 @@ class CoveredChanges:
         """Those of them that lie in these writable maps. False while another process has one."""
 
 @final
+class ProtectedMaps:
+    """Large writable maps. What each block holds is recorded at the map's `site`, ahead of the first store to it."""
+
+    @staticmethod
+    def begin(address: int, size_bytes: int, path: str, offset: int, site: int, has_views: bool) -> None:
+        """If it `has_views`, the blocks that earlier attempts have stored to are shown as those found them."""
+
+    @staticmethod
+    def show_originals(address: int, size_bytes: int, site: int) -> None:
+        """The same in a private writable mapping, which is not protected."""
+
+    @staticmethod
+    def catch_up(is_news: bool) -> None:
+        """Syncs them. If what has been stored in the views `is_news`, that goes to the files and the views end."""
+
+    @staticmethod
+    def end(is_news: bool) -> None: ...
+
+@final
 class OwnFiles:
     """The ledger of what this worker's job has made. Native code's files enter it by themselves. Paths are absolute."""
 
@@ -613,7 +632,8 @@ class Noise:
 
     @staticmethod
     def after_threads(listener: Callable[[bool], object], /) -> None:
-        """It is called ahead of an output, if a native library's thread has run. It is told whether that is a reply."""
+        """It is called ahead of an output, if a native library's thread has run or a file is mapped. It is told whether
+        that is a reply, and returns whether it has acted."""
 
     @staticmethod
     def has_net() -> bool: ...

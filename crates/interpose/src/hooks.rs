@@ -5,12 +5,15 @@
 //! on a futex, and may be stopped for an image. Other signals wait for it, and its own system calls are not caught.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use crate::Syscall;
 
 pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
 pub(crate) static BEFORE_OUTSIDE_CHANGE: OnceLock<fn()> = OnceLock::new();
 pub(crate) static REWRITER: OnceLock<Rewriter> = OnceLock::new();
+static MEMORY_WATCHER: OnceLock<MemoryWatcher> = OnceLock::new();
+static WATCHES_MEMORY: AtomicBool = AtomicBool::new(false);
 pub(crate) static CLOCK_RECORDER: OnceLock<fn(Reading) -> i64> = OnceLock::new();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +56,19 @@ pub type Rewriter = fn(&mut Syscall, &mut [u8]);
 /// It is shown each call that names a file or a process, ahead of the observer. One that it changes is made at once.
 pub fn set_rewriter(rewriter: Rewriter) {
     REWRITER.get_or_init(|| rewriter);
+}
+
+/// May give a call's result, and it is then not made.
+type MemoryWatcher = fn(&Syscall) -> Option<i64>;
+
+/// It is shown every call first, while the engine has protected memory that the program may pass. A process has only one.
+pub fn set_memory_watcher(watcher: Option<MemoryWatcher>) {
+    WATCHES_MEMORY.store(watcher.map(|it| MEMORY_WATCHER.get_or_init(|| it)).is_some(), SeqCst);
+}
+
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+pub(crate) fn memory_watcher() -> Option<MemoryWatcher> {
+    MEMORY_WATCHER.get().copied().filter(|_| WATCHES_MEMORY.load(SeqCst))
 }
 
 /// Native code has read a clock.

@@ -20,10 +20,11 @@ mod report;
 use std::ffi::c_long;
 
 pub use self::hooks::{
-    Observer, Reading, Rewriter, Verdict, set_before_outside_change, set_clock_recorder, set_observer, set_rewriter,
+    Observer, Reading, Rewriter, Verdict, set_before_outside_change, set_clock_recorder, set_memory_watcher,
+    set_observer, set_rewriter,
 };
 pub use self::platform::{
-    adopt_thread, arm, disarm, exempt, is_accounted_for, is_claimed, is_in_handler, is_installed, is_up,
+    adopt_thread, arm, disarm, exempt, is_accounted_for, is_claimed, is_in_handler, is_installed, is_unknown, is_up,
     mark_as_closed, mark_as_output, mark_as_recorded, note_secret, obstacle, prepare, read_memory, resume_wait,
     set_claimed, set_excuse, start, take_secret, watch_for_secrets,
 };

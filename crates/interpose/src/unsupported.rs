@@ -40,6 +40,10 @@ pub fn mark_as_output(_descriptor: i32) {}
 
 pub fn adopt_thread() {}
 
+pub fn is_unknown(_descriptor: i32) -> bool {
+    true
+}
+
 pub fn is_accounted_for(_descriptor: i32) -> bool {
     false
 }

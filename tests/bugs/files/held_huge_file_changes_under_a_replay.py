@@ -1,5 +1,4 @@
-# Bug F5: open.
-# Symptom: "totals: got [1, 0, 1], expected"
+# Bug F5: fixed.
 """A task reads all of a file of 300 MB into memory, and reports what it found. The file is changed, and the task's node
 dies. The replay reads the new file. Right: the task returns what it reported."""
 

@@ -1,5 +1,4 @@
-# Bug F6: open.
-# Symptom: "count: got 10, expected"
+# Bug F6: fixed.
 """A task counts to five in a memory map of 64 MB, with no wait, and loses its node. Its replay adds to what the
 file already holds. Right: it counts five."""
 

@@ -58,6 +58,10 @@ pub fn mark_as_closed(descriptor: c_int) {
     mark(descriptor as usize, Unknown);
 }
 
+pub fn is_unknown(descriptor: c_int) -> bool {
+    kind_of(descriptor as usize) == Unknown
+}
+
 /// Whether a replay may as well write there again.
 pub fn is_accounted_for(descriptor: c_int) -> bool {
     !matches!(kind_of(descriptor as usize), Unknown | Recorded)

@@ -14,6 +14,8 @@ use crate::Syscall;
 
 const SIGNALS: usize = 64;
 static SIGSYS_BIT: usize = 1 << (libc::SIGSYS - 1);
+/// A store to memory that the engine has protected would likewise kill a thread that had this blocked.
+const SIGSEGV_BIT: usize = 1 << (libc::SIGSEGV - 1);
 const HAS_RESTORER: usize = 0x0400_0000;
 const FAULT: i64 = -libc::EFAULT as i64;
 /// What the handler needs of a stack, beyond the kernel's frame.
@@ -149,7 +151,7 @@ pub fn set_mask(request: &Syscall, context: &mut libc::ucontext_t) -> Option<i64
             return Some(result);
         }
         let wanted = std::ptr::with_exposed_provenance::<usize>(new).read_unaligned();
-        let before = std::mem::replace(mask_in(context), (kept | wanted) & !SIGSYS_BIT);
+        let before = std::mem::replace(mask_in(context), (kept | wanted) & !SIGSYS_BIT & !SIGSEGV_BIT);
         Some(write_words(old, [before]))
     }
 }

@@ -8,7 +8,7 @@ use super::stubs::{self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, POL
 use super::thread::Thread;
 use super::threads::{self, Start};
 use super::{deadlines, descriptors, interruptions, side_stack, signals, table};
-use crate::hooks::{BEFORE_OUTSIDE_CHANGE, OBSERVER, REWRITER};
+use crate::hooks::{BEFORE_OUTSIDE_CHANGE, OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
 /// In a signal's details.
@@ -64,6 +64,9 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
 
 fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcome {
     super::secrets::look_at(call);
+    if let Some(result) = memory_watcher().and_then(|watch| side_stack::run(context, || watch(call))?) {
+        return Outcome::Done(result);
+    }
     let answer = match call.number {
         libc::SYS_rt_sigreturn => {
             signals::before_return(stack);

@@ -33,7 +33,7 @@ use std::{mem, process, ptr};
 use pyo3::prelude::*;
 
 #[cfg(target_arch = "x86_64")]
-pub use self::detours::{account, is_claimed};
+pub use self::detours::{account, is_claimed, programs_syscall};
 use self::record::Claim;
 
 static CLAIMS: Mutex<Vec<Claim>> = Mutex::new(Vec::new());

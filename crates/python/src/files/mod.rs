@@ -8,7 +8,10 @@ pub mod cutting;
 #[cfg(target_arch = "x86_64")]
 mod deferred;
 mod displaced;
+#[cfg(target_arch = "x86_64")]
+mod faults;
 mod held;
+pub mod mapped;
 mod mutexes;
 #[cfg(target_arch = "x86_64")]
 mod native;
@@ -16,6 +19,8 @@ pub mod notes;
 #[cfg(target_arch = "x86_64")]
 mod observer;
 mod opened;
+#[cfg(target_arch = "x86_64")]
+mod protected;
 #[cfg(target_arch = "x86_64")]
 mod sessions;
 #[cfg(target_arch = "x86_64")]
@@ -34,6 +39,24 @@ mod native {
 #[cfg(not(target_arch = "x86_64"))]
 mod deferred {
     pub fn await_all() {}
+}
+#[cfg(not(target_arch = "x86_64"))]
+#[allow(dead_code)]
+mod protected {
+    use std::{io::Result, ops::Range};
+    pub struct Region {
+        pub span: Range<usize>,
+        pub path: super::PathBuf,
+        pub offset: u64,
+    }
+    pub fn begin(_: Region, _: upwell_client::Site, _has_views: bool) -> Result<()> {
+        Ok(())
+    }
+    pub unsafe fn show_originals(_: Range<usize>, _: upwell_client::Site) {}
+    pub use end as catch_up;
+    pub fn end(_is_news: bool) -> Result<()> {
+        Ok(())
+    }
 }
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -189,6 +212,7 @@ impl OwnFiles {
         native::end_task();
         cutting::end_task();
         held::end_task();
+        mapped::forget_unrecorded();
         if displaced::has_any() {
             displaced::set(BTreeMap::new());
         }

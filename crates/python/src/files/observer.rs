@@ -1,10 +1,10 @@
 //! Is shown each of a worker's system calls on files, if the net is up.
 
-use upwell_interpose::{Excuse, Observer, Syscall, Verdict, set_excuse};
+use upwell_interpose::{Effect, Excuse, Observer, Syscall, Verdict, set_excuse};
 
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::notes::{self, Act};
-use super::{covered, deferred, displaced, held, native};
+use super::{covered, deferred, displaced, held, mapped, native, opened};
 
 pub struct Files;
 
@@ -18,6 +18,7 @@ impl Observer for Files {
         }
         let result = match calls::by_path(call) {
             None => {
+                note_map(call);
                 let kind = calls::by_descriptor(call);
                 let needs_locks =
                     matches!(kind, ByDescriptor::Write | ByDescriptor::Change | ByDescriptor::Lock { .. });
@@ -36,6 +37,15 @@ impl Observer for Files {
     }
 
     fn after(&self, _call: &Syscall, _result: i64) {}
+}
+
+/// A writable one is saved as it is stored to, and the job's own is in its checkpoints.
+fn note_map(call: &Syscall) -> Option<()> {
+    let descriptor = call.arguments[4] as i32;
+    let is_read = call.number == libc::SYS_mmap && !call.is_claimed && call.effect() == Effect::Input;
+    (is_read && upwell_interpose::is_unknown(descriptor)).then_some(())?;
+    let path = std::fs::read_link(opened::link_to(descriptor)).ok()?;
+    (native::is_for_tape(&path) && path.is_file() && !super::is_own(&path)).then(|| mapped::note_unrecorded(path))
 }
 
 fn handle_unlogged(call: &Syscall) -> Option<i64> {

@@ -80,6 +80,11 @@ impl Tape {
         self.recorder.confirm_past(&self).is_ok()
     }
 
+    /// For any thread.
+    pub fn is_replaying(self) -> bool {
+        self.as_branch(self.branch.id, || self.recorder.is_replaying()).unwrap_or(false)
+    }
+
     pub fn is_durable(self) -> bool {
         self.recorder.is_durable()
     }

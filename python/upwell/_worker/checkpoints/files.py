@@ -331,7 +331,7 @@ def _map(mapping: Mapping, size_bytes: int, position: int, fingerprint: bytes | 
     with io.FileIO(path := owned.find(mapping.path), "r+") as file:
         memory = mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_WRITE, offset=mapping.offset)
     maps.paths.add(path)
-    has_no_view = size_bytes > maps.MAX_BYTES and path not in maps.put_back
+    has_no_view = size_bytes > maps.MAX_BYTES and path not in maps.put_back and not maps.can_protect()
     if has_no_view and (fingerprint is None or fingerprint != _fingerprint(memory)):
         overwritten.append(path)
     memory.seek(position)

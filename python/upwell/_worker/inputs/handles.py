@@ -233,8 +233,7 @@ class Handle:
             if is_first_step and (self._is_copy or self._kept == _version(self.descriptor)):
                 entry = len(data)
             elif is_first_step and self._is_too_large and not large_files.note_read(self._step, len(data)):
-                entry = Summary.of(data)
-                outside.touch_unrecorded()
+                entry = outside.summarise(data)
             else:
                 entry = outside.keep(data, is_file=not self._is_writable)
             record(self._reads, (position, entry))

@@ -3,6 +3,9 @@
 What a map holds is saved when it is made, as an actor's call begins, and after each wait for the engine. A re-run works
 on a *view* of that, at the map's own address. When it comes to something new, the words that it has changed go to the
 file, and the map is the file's again. The file is not simply restored, since others may write to it too.
+
+Of a large map only the blocks that are stored to are saved (`files/protected.rs`). It is private to a replay for each
+stretch that the log says was completed.
 """
 
 from __future__ import annotations
@@ -18,9 +21,9 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from upwell._native import Performer, Recorder, Session, memory_file
+from upwell._native import Noise, Performer, ProtectedMaps, Recorder, Session, memory_file
 from upwell._process import process, thread
-from upwell._recording import recall, record, site_of, unrecorded, with_excused_methods
+from upwell._recording import recall, record, replayed, site_of, unrecorded, with_excused_methods
 from upwell._worker.inputs import clocks, entropy, fresh_maps, outside
 from upwell._worker.overlap.spawning import here
 
@@ -28,12 +31,10 @@ MAX_BYTES = 8 << 20
 """Of a map. It is copied for every call."""
 MAX_SEARCHED_BYTES = 32 << 20
 """A task's is copied once, and then searched for changes at each wait. So is that of an actor with threads."""
-_MAX_PRIVATE_BYTES = 1 << 30
-"""A larger one has no view, but is private to a replay for each stretch that the log says was completed."""
-_COMPLETED = site_of("maps completed")
+_COMPLETED, _STRETCH = site_of("maps completed"), site_of("stretch")
 _BLOCK_BYTES = 256 << 10
 _WORD_BYTES = 8
-_FIXED, _SYNCHRONOUSLY = 0x10, 0x4
+_FIXED, _UNRESERVED, _SYNCHRONOUSLY = 0x10, 0x4000, 0x4
 _MAX_SLEEPS = 100
 """A re-run that sleeps this often may be waiting for another's write, which its view would never show."""
 
@@ -138,7 +139,7 @@ def _map(address: int, size_bytes: int, file: io.FileIO, offset: int, sharing: i
     function = _libc().mmap
     function.restype = ctypes.c_void_p
     function.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long
-    protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, sharing | _FIXED
+    protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, sharing | _FIXED | _UNRESERVED
     if function(address, size_bytes, protection, flags, file.fileno(), offset) != address:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
@@ -156,16 +157,30 @@ def _regions(access: bytes = b" rw-s ") -> list[_Region]:
     return regions
 
 
-def _mapped(*, are_large: bool = False, most_bytes: float = _MAX_PRIVATE_BYTES) -> dict[tuple[str, int], _Region]:
+def _mapped(*, are_large: bool = False) -> dict[tuple[str, int], _Region]:
     """Two views of one file would not show each other's writes, so a file that is mapped twice has none."""
     regions = [functools.reduce(lambda it, view: view.beneath(it), _views, it) for it in (_regions() if paths else ())]
     regions = [it for it in regions if it.path in paths]
     if paths and not regions and not _private and not _is_any_open():
         paths.clear()
     limit_bytes = MAX_BYTES if process.actor and not process.actor.background else MAX_SEARCHED_BYTES
-    least, most = (limit_bytes, most_bytes) if are_large else (0, limit_bytes)
+    least, most = (limit_bytes, math.inf) if are_large else (0, limit_bytes)
     names = [it.path for it in regions]
     return {(it.path, it.offset): it for it in regions if least < it.size_bytes <= most and names.count(it.path) == 1}
+
+
+def are_replayed_exactly() -> bool:
+    """Whether a re-run would have a view of each."""
+    return can_protect() or all(it.size_bytes <= MAX_SEARCHED_BYTES for it in _regions() if it.path in paths)
+
+
+def can_protect() -> bool:
+    return Noise.has_net() and not (process.actor and process.actor.background)
+
+
+def end_protection() -> None:
+    """For an image that is to hold the maps in the middle of a stretch."""
+    ProtectedMaps.end(is_news=True)
 
 
 def _is_any_open() -> bool:
@@ -190,6 +205,7 @@ def end_call() -> None:
         overlapping.end_call()
     if _call:
         _end_views(is_news=not _call[1])
+        ProtectedMaps.end(is_news=not _call[1])
         _share_again()
         fresh_maps.end_call()
         _is_incomplete = False
@@ -212,20 +228,27 @@ def _complete() -> None:
     _share_again()
     if _is_incomplete:
         _is_incomplete = False
+        ProtectedMaps.end(is_news=not Recorder.is_replaying())
         _sync(_mapped(are_large=True))
         record(_COMPLETED, None)
         outside.save("")
 
 
-def _keep_private() -> None:
+def _begin_large(large: dict[tuple[str, int], _Region]) -> None:
     global _is_incomplete
-    if (large := _mapped(are_large=True)) and recall(_COMPLETED):
-        for region in (it for it in large.values() if it.path not in fresh_maps.put_back | put_back):
-            with unrecorded(), io.FileIO(region.path, "r+") as file:
-                _map(region.address, region.size_bytes, file, region.offset, mmap.MAP_PRIVATE)
-            _private.append(region)
-    else:
-        _is_incomplete = bool(large)
+    if not large:
+        return
+    stretch = replayed(_STRETCH, unrecorded()(lambda: entropy.real_urandom(8)))
+    _is_incomplete = not recall(_COMPLETED)
+    for key, (address, size_bytes, offset, _, path) in large.items():
+        site, is_written = site_of(stretch, key), path not in fresh_maps.put_back | put_back
+        if _is_incomplete:
+            ProtectedMaps.begin(address, size_bytes, path, offset, site, has_views=is_written)
+        elif is_written:
+            with unrecorded(), io.FileIO(path, "r+") as file:
+                _map(address, size_bytes, file, offset, mmap.MAP_PRIVATE)
+            _private.append(large[key])
+            ProtectedMaps.show_originals(address, size_bytes, site)
 
 
 def _share_again() -> None:
@@ -238,9 +261,9 @@ def _share_again() -> None:
 
 
 def _begin_stretch(site: int, past: tuple[Any] | None) -> None:
-    fresh_maps.look({path for path, _ in _mapped(are_large=True, most_bytes=math.inf)})
-    _keep_private()
-    mapped = _mapped()
+    mapped, large = _mapped(), _mapped(are_large=True)
+    fresh_maps.look({path for path, _ in large})
+    _begin_large(large)
     for key in _saved.keys() - (past[0] if past else mapped or _saved).keys():
         del _saved[key]
     if past:
@@ -316,6 +339,8 @@ def _is_in_call() -> bool:
 
 def _catch_up() -> None:
     """What comes next may show another process the file."""
+    if _is_incomplete and _is_in_call():
+        ProtectedMaps.catch_up(is_news=not Recorder.is_replaying())
     if _views and overlapping.is_in_use:
         return overlapping.publish()
     if _views and _is_in_call():

@@ -87,10 +87,16 @@ class Summary(NamedTuple):
 def keep(content: bytes, *, is_file: bool = False) -> bytes | Summary:
     """What to record in place of these bytes. A file's can be read anew, so they do not wait for room on the disks."""
     if len(content) > Recorder.room_bytes():
-        touch_unrecorded()
-        return Summary.of(content)
+        return summarise(content)
     kept = _store_if_large(content, is_file=is_file)
     return Summary.of(content, kept) if kept else content
+
+
+def summarise(content: bytes) -> Summary:
+    """For what is too much to keep. That is noise, so the process is saved ahead of its next output instead."""
+    touch_unrecorded()
+    Noise.note()
+    return Summary.of(content)
 
 
 def _store_if_large(content: bytes, *, is_file: bool = False) -> str | None:

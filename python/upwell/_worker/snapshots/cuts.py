@@ -330,8 +330,8 @@ class Cuts:
         _native.keep_spare_libraries(written.requirements)
 
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
-        self._held.check_locks()
-        self._is_reserve &= not CoveredChanges.has_any()
+        self._held.secure()
+        self._is_reserve = (self._is_reserve and not CoveredChanges.has_any()) or self._held.prefers_replay()
         made.sync(made.unsynced())  # No replay will make them again.
         header, self._links = (
             header._replace(requirements=self._requirements, reference=self._reference, held=self._held.expected),

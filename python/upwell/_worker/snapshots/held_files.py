@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from upwell._native import CoveredChanges, Noise, open_descriptors
+from upwell._worker.checkpoints import segments
 from upwell._worker.inputs import disks, handles, maps, owned
 from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import Identity, Lock
@@ -92,7 +93,8 @@ class HeldFiles:
         # Those who use a database share a table of its locks, which none of them counts on after a crash.
         locked = {it.path for it in self._files if any(lock.length for lock in it.locks)} - maps.paths
         self._tables = [it for it in mapped if it[0] in locked]
-        self._updated = updated - ({path for path, _ in mapped} - locked)
+        self._updated = updated - {path for path, _ in mapped if segments.is_segment(path) and path not in maps.paths}
+        self._stored = self._updated & ({path for path, _ in mapped} | maps.paths) - locked
         self.expected: Expected | None = None
         if self._updated:
             guarded = self._guarded()
@@ -112,14 +114,23 @@ class HeldFiles:
         written = (it for it in self._files if it.flags & os.O_ACCMODE and not handles.find(it.descriptor))
         return {it.path for it in written if it.path.startswith(stems)} - tables
 
+    def prefers_replay(self) -> bool:
+        """What is stored to a map after the cut would be stored again, where a replay has a view or a copy."""
+        if not self._stored or all(handles.find(it.descriptor) for it in self._files if it.path in self._stored):
+            return False
+        return not self._stored <= maps.paths or maps.are_replayed_exactly()
+
     def options(self) -> dict[str, Any]:
         """For the capture."""
         logs = {it.path for it in self._files if owned.is_log(it.flags)}
         locked = [it.descriptor for it in self._files if it.locks]
         return {"updated_files": sorted(self._updated | logs), "locked_fds": locked}
 
-    def check_locks(self) -> None:
-        """Other threads have run between the listing and the pause."""
+    def secure(self) -> None:
+        """Once it has been taken. Other threads have run between the listing and the pause."""
+        for file in self._files:
+            if file.path in self._stored:
+                os.fdatasync(file.descriptor)
         if any(it.locks and locked_files.locks_of(it.descriptor) != it.locks for it in self._files):
             raise InterruptedError("a thread was giving up a lock")
 

@@ -157,6 +157,8 @@ class OpenFiles:
         actor, (held, others) = process.actor, _sort()
         removed, self.maps = [], {}
         if actor and actor.has_maps_in_images and actor.background is None:
+            if self.doomed is not None:
+                maps.end_protection()
             mapped, removed = _writable_maps(), _removed_maps([*held, *others], self.doomed or [])
             if thread.run is None or actor.is_replying or self.doomed is not None:
                 self.maps = {path: size for path, size in mapped.items() if all(it.path != path for it in removed)}

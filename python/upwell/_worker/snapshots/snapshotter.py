@@ -262,11 +262,13 @@ class Snapshotter:
         if not self._is_capturing and threading.current_thread() is threading.main_thread() and files.has_lost_map():
             moments.at_next(frame, take)
 
-    def _consider_threads(self, is_reply: bool) -> None:
+    def _consider_threads(self, is_reply: bool) -> bool:
         """A constructor's have only set things up, as MuJoCo's compile its model. A task's result needs no cut."""
         is_constructing = thread.run is not None and thread.run.kind == "constructor"
-        if not (is_constructing or self._is_capturing or (is_reply and process.actor is None)):
-            self.cuts.begin()
+        if is_constructing or self._is_capturing or (is_reply and process.actor is None):
+            return False
+        self.cuts.begin()
+        return True
 
     def _take_for_noise(self) -> None:
         """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""

@@ -1,0 +1,78 @@
+//! Files that the program has mapped. It reads and writes those with no system call.
+
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use upwell_client::Site;
+
+use super::protected::{self, Region};
+
+const MAX_NOTED: usize = 64;
+
+/// The last that have been mapped for reading, with nothing to record what they hold.
+static UNRECORDED: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+static HAS_UNRECORDED: AtomicBool = AtomicBool::new(false);
+
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+pub fn note_unrecorded(path: PathBuf) {
+    let mut paths = UNRECORDED.lock();
+    paths.retain(|it| *it != path);
+    paths.insert(0, path);
+    paths.truncate(MAX_NOTED);
+    HAS_UNRECORDED.store(true, SeqCst);
+}
+
+/// Whether one is still mapped.
+pub fn has_unrecorded() -> bool {
+    HAS_UNRECORDED.load(SeqCst) && {
+        let (table, mut paths) = (std::fs::read("/proc/self/maps").unwrap_or_default(), UNRECORDED.lock());
+        paths.retain(|path| memchr::memmem::find(&table, &[path.as_os_str().as_bytes(), b"\n"].concat()).is_some());
+        HAS_UNRECORDED.store(!paths.is_empty(), SeqCst);
+        !paths.is_empty()
+    }
+}
+
+pub fn forget_unrecorded() {
+    if HAS_UNRECORDED.load(SeqCst) {
+        HAS_UNRECORDED.store(false, SeqCst);
+        UNRECORDED.lock().clear();
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct ProtectedMaps;
+
+#[pymethods]
+impl ProtectedMaps {
+    #[staticmethod]
+    fn begin(
+        address: usize,
+        size_bytes: usize,
+        path: PathBuf,
+        offset: u64,
+        site: u64,
+        has_views: bool,
+    ) -> io::Result<()> {
+        protected::begin(Region { span: address..address + size_bytes, path, offset }, Site(site), has_views)
+    }
+
+    #[staticmethod]
+    fn show_originals(address: usize, size_bytes: usize, site: u64) {
+        // SAFETY: the caller has just mapped that privately.
+        unsafe { protected::show_originals(address..address + size_bytes, Site(site)) }
+    }
+
+    #[staticmethod]
+    fn catch_up(is_news: bool) -> io::Result<()> {
+        protected::catch_up(is_news)
+    }
+
+    #[staticmethod]
+    fn end(is_news: bool) -> io::Result<()> {
+        protected::end(is_news)
+    }
+}
