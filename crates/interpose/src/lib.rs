@@ -24,9 +24,9 @@ pub use self::hooks::{
     set_observer, set_rewriter,
 };
 pub use self::platform::{
-    adopt_thread, arm, disarm, exempt, is_accounted_for, is_claimed, is_in_handler, is_installed, is_unknown, is_up,
-    mark_as_closed, mark_as_output, mark_as_recorded, note_secret, obstacle, prepare, read_memory, resume_wait,
-    set_claimed, set_excuse, start, take_secret, watch_for_secrets,
+    adopt_thread, arm, disarm, exempt, is_accounted_for, is_claimed, is_in_handler, is_installed, is_rewritten,
+    is_unknown, is_up, mark_as_closed, mark_as_output, mark_as_recorded, note_secret, obstacle, prepare, read_memory,
+    resume_wait, set_claimed, set_excuse, start, take_secret, watch_for_secrets,
 };
 pub use self::report::{Cause, cause, count, note, set_listener, take, take_threads};
 

@@ -44,6 +44,10 @@ pub fn is_unknown(_descriptor: i32) -> bool {
     true
 }
 
+pub fn is_rewritten(_descriptor: i32) -> bool {
+    false
+}
+
 pub fn is_accounted_for(_descriptor: i32) -> bool {
     false
 }

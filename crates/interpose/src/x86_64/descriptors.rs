@@ -62,6 +62,10 @@ pub fn is_unknown(descriptor: c_int) -> bool {
     kind_of(descriptor as usize) == Unknown
 }
 
+pub fn is_rewritten(descriptor: c_int) -> bool {
+    kind_of(descriptor as usize) == Rewritten
+}
+
 /// Whether a replay may as well write there again.
 pub fn is_accounted_for(descriptor: c_int) -> bool {
     !matches!(kind_of(descriptor as usize), Unknown | Recorded)

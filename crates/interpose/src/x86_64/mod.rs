@@ -23,7 +23,9 @@ pub use self::secrets::{note_secret, take_secret, watch_for_secrets};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-pub use self::descriptors::{is_accounted_for, is_unknown, mark_as_closed, mark_as_output, mark_as_recorded};
+pub use self::descriptors::{
+    is_accounted_for, is_rewritten, is_unknown, mark_as_closed, mark_as_output, mark_as_recorded,
+};
 pub use self::paths::is_installed;
 pub use self::sys::read_memory;
 pub use self::table::name_of;

@@ -136,6 +136,8 @@ pub fn change(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
     mark((UNDER_WAY, Clock::Wall.real_ns()));
     let result = make();
     opened::stamp_at(descriptor).map(mark);
+    // No call shows when that is given up.
+    _ = cutting::gate().filter(|_| mutexes::is_any_held_here()).map(|gate| gate.wish_for_cut());
     if let (Ok(status), false, mut changed) = (fstat(file), opened::is_log(descriptor), lock(&CHANGED)) {
         (changed.len() >= MAX_CHANGED).then(|| changed.pop_first());
         changed.insert(status.st_ino);

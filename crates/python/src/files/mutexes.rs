@@ -22,6 +22,11 @@ pub fn held() -> impl Iterator<Item = Held> {
     threads.filter_map(|entry| Held::by(entry.file_name().to_str()?.parse().ok()?))
 }
 
+pub fn is_any_held_here() -> bool {
+    const THIS_THREAD: u32 = 0;
+    Held::by(THIS_THREAD).is_some()
+}
+
 impl Held {
     fn by(thread: u32) -> Option<Self> {
         let (mut head, mut head_bytes, mut words) = (0_usize, 0_usize, [[0; 8]; 2]);

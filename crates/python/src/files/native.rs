@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fs, process};
 
-use upwell_client::Site;
+use upwell_client::{Clock, Site};
 use upwell_files::entries::{Entry, Outcome, Request};
 use upwell_interpose::Syscall;
 use upwell_protocol::TaskId;
@@ -227,6 +227,22 @@ pub fn spare_anothers(call: &Syscall, argument: PathArgument) -> Option<()> {
     };
     let is_anothers = path.is_file() && !sessions::is_in_place(place, path) && !super::is_own(path);
     (is_anothers && displaced::find(path.clone()).is_none()).then(|| displaced::add(path, Site::of(&tape.step).0))?
+}
+
+/// Ahead of a write that waits for no save. After a gap this machine may have been frozen, and its job given to another.
+pub fn confirm_attempt(descriptor: RawFd) -> Option<i64> {
+    const MAX_GAP_NS: i64 = 500_000_000;
+    static LAST_NS: AtomicI64 = AtomicI64::new(0);
+    upwell_interpose::is_rewritten(descriptor).then_some(())?;
+    let now_ns = Clock::Monotonic.real_ns();
+    let is_late = now_ns - LAST_NS.swap(now_ns, Relaxed) > MAX_GAP_NS;
+    if let Some(tape) = (is_late && !upwell_interpose::is_in_handler()).then(Tape::of_this_thread).flatten() {
+        tape.record(Site::of(&"alive"), &Entry::Unlogged);
+        if !tape.save() {
+            return Some(FAILED);
+        }
+    }
+    None
 }
 
 fn begin_afresh(tape: Tape, path: &Path) -> Option<i64> {

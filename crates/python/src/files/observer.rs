@@ -23,7 +23,9 @@ impl Observer for Files {
                 let needs_locks =
                     matches!(kind, ByDescriptor::Write | ByDescriptor::Change | ByDescriptor::Lock { .. });
                 (needs_locks && !call.is_claimed).then(held::await_locks);
-                native::handle_descriptor(call, is_stand_ins).or_else(|| handle_unlogged(call))
+                let is_write = kind == ByDescriptor::Write && !call.is_claimed;
+                let refusal = is_write.then(|| native::confirm_attempt(call.arguments[0] as i32)).flatten();
+                refusal.or_else(|| native::handle_descriptor(call, is_stand_ins)).or_else(|| handle_unlogged(call))
             }
             Some(_) if is_stand_ins => handle_unlogged(call),
             Some((_, arguments)) if arguments.iter().all(|it| is_machines(call, *it)) => None,

@@ -83,6 +83,7 @@ class _Chain:
         self.job = owned.job_name()
         self.links: list[_Link] = []
         self.tail = b""
+        self.marked: set[str] = set()
 
     def is_wasteful(self) -> bool:
         size_bytes = sum(link.size_bytes for link in self.links) + len(self.tail)
@@ -142,6 +143,10 @@ def save() -> Saved | None:
         _extend(chain)
         if not (carried := set(OwnFiles.carried())):
             return None
+        for path in carried - chain.marked - appended.keys():  # Native code's have had no mark so far.
+            if not owned.is_adopted(path):
+                owned.mark(path, chain.job)
+        chain.marked = carried
         _chain, links = chain, [link.ref._id for link in chain.links]
         paths = {path: is_tree for path, is_tree in OwnFiles.paths() if path in carried}
         return Saved(

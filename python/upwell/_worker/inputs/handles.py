@@ -376,7 +376,11 @@ class Handle:
             if not (self._is_exposed and self._is_readable):  # A map may have been written over it since.
                 self._unsure.append((position, None if data is None else bytes(data)))
             return True
-        outside.save_news(self._name)
+        since, self._written_at = self._written_at, time.monotonic()
+        if outside.may_have_frozen(since):
+            outside.save(self._name, is_done=False)
+        else:
+            outside.save_news(self._name)
         self._go_live(may_create=True)
         return False
 

@@ -25,6 +25,7 @@ from upwell._worker.inputs import disks
 _MAX_ADOPTED_BYTES = 32 << 20
 _MAKER = "user.upwell.maker"
 _MAX_STEM_BYTES = 200
+_HIDDEN = re.compile(r"(^|/)\.[^/]+\.upwell-[0-9a-f-]{8,}$")
 _CLOCK_OF_FILES = 5
 """CLOCK_REALTIME_COARSE."""
 
@@ -40,6 +41,8 @@ first_names: dict[str, str] = {}
 """Of those that are named by a PID."""
 _removed: set[str] = set()
 """The log says that the job removed these, but what is here is another's."""
+_adopted: set[str] = set()
+"""An actor's maps that others have made."""
 _is_in_use = False
 """One of those has anything in it."""
 starts_over = False
@@ -74,11 +77,11 @@ def note_use() -> None:
     _is_in_use = True
 
 
-def note(path: str) -> None:
-    """The job has made it."""
+def note(path: str, *, may_be_shared: bool = False) -> None:
+    """The job has made it. A recovery may bring it back to this disk, with a checkpoint that knows only another's."""
     with unrecorded():
         OwnFiles.add(path)
-        if rebuilt:  # The next recovery may begin from the same checkpoint, which knows only the lost disk's files.
+        if rebuilt or (not may_be_shared and disks.disk_of(path)):
             mark(path, job_name())
 
 
@@ -122,8 +125,13 @@ def note_map(path: str) -> None:
     """A file that the job maps for writing is its state as its memory is, whoever made it. But a large one is more
     likely a data set of which each machine has a copy, since NumPy maps for writing unless it is told not to."""
     with unrecorded():
-        if os.stat(path).st_size <= _MAX_ADOPTED_BYTES:
+        if os.stat(path).st_size <= _MAX_ADOPTED_BYTES and not OwnFiles.has(path):
             OwnFiles.add(path)
+            _adopted.add(path)
+
+
+def is_adopted(path: str) -> bool:
+    return path in _adopted
 
 
 def note_birth(path: str, token: int, *, is_logged: bool) -> None:
@@ -158,7 +166,7 @@ def is_childs(path: str, size_bytes: int) -> bool:
 def note_opening(path: str, flags: int, *, is_afresh: bool) -> None:
     if is_afresh:
         with unrecorded():
-            note(os.path.realpath(path))
+            note(os.path.realpath(path), may_be_shared=is_log(flags))
         note_use()
     if is_afresh and is_log(flags):
         appended[path] = 0
@@ -320,7 +328,16 @@ def set_aside(path: str, job: str) -> None:
     starts_over = True
     note_use()
     with unrecorded():
-        os.rename(path, f"{hidden_name(path, job)}-{os.urandom(4).hex()}")
+        folder, name = os.path.split(hidden_name(path, job))
+        while OwnFiles.has(folder) and not os.path.ismount(folder) and os.access(os.path.dirname(folder), os.W_OK):
+            folder = os.path.dirname(folder)  # Its own folders are to be as it had them.
+        shutil.move(path, os.path.join(folder, f"{name}-{os.urandom(4).hex()}"))
+
+
+def is_hidden(entry: Any) -> bool:
+    """Whether a recovery has put it in its folder, so that no listing is to show it."""
+    name = os.fsdecode(entry)
+    return ".upwell-" in name and _HIDDEN.search(name) is not None
 
 
 def _discard(hidden: str) -> None:

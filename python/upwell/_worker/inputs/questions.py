@@ -85,6 +85,7 @@ def _asking(real: Any, name: str) -> Any:
         ask = functools.partial(real, *args, **keywords)
         if name in _LISTINGS:
             path = (os.path.dirname(path) if real.__module__ == "glob" else path) + os.sep
+            ask = functools.partial(_list_visible, ask)
         if name == "scandir":
             return _Entries(outside.observe(site, lambda: list(map(_Entry.describe, ask())), path), descriptor)
         if name == "iterdir" and sys.version_info >= (3, 13):  # It raises at once.
@@ -100,6 +101,10 @@ def _asking(real: Any, name: str) -> Any:
             return ask()
 
     return call
+
+
+def _list_visible(ask: Callable[[], Any]) -> list[Any]:
+    return [entry for entry in ask() if not owned.is_hidden(entry)]
 
 
 def _each(site: int, ask: Callable[[], Any], path: str) -> Iterator[Any]:

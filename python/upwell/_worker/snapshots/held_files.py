@@ -108,7 +108,12 @@ class HeldFiles:
         tables = {path for path, _ in self._tables}
         locked = {path for path, span in self._tables if any(address in range(*span) for address in mutexes)}
         for file in self._files:
-            if file.descriptor != self._released and any(lock.is_exclusive for lock in file.locks):
+            is_sign_of_life = file.path in tables and not file.path.endswith("-shm")  # As each of LMDB's readers holds.
+            if (
+                file.descriptor != self._released
+                and not is_sign_of_life
+                and any(lock.is_exclusive for lock in file.locks)
+            ):
                 locked.add(file.path)
         stems = tuple(os.path.dirname(it) + os.sep if it in tables or not os.path.getsize(it) else it for it in locked)
         written = (it for it in self._files if it.flags & os.O_ACCMODE and not handles.find(it.descriptor))
