@@ -171,7 +171,7 @@ impl CoveredChanges {
 
     #[staticmethod]
     fn await_appends() {
-        super::await_appends();
+        super::deferred::await_all();
     }
 
     #[staticmethod]

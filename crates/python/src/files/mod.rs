@@ -71,7 +71,6 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_files::{Disks, Ledger, Tracker, changes};
 
-pub use self::deferred::await_all as await_appends;
 pub use self::held::CoveredChanges;
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
@@ -144,6 +143,13 @@ fn note_own(path: &Path) {
 pub fn observe() {
     #[cfg(target_arch = "x86_64")]
     upwell_interpose::set_observer(&observer::Files);
+}
+
+/// Ahead of an output or a request. The engine's own do not wait, since the appends' cut may be waiting for those.
+pub fn await_appends() {
+    if !upwell_interpose::is_claimed() {
+        deferred::await_all();
+    }
 }
 
 fn claim_thread() {
