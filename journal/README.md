@@ -156,6 +156,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F572](bugs/F572-bind-mounts-look-alike.md): a job's files were not put back on another bind mount of the same file system.
 - [F600](bugs/F600-own-folder-and-a-shared-file.md): a task with a folder on a lost disk adds an episode twice.
 - [F690](bugs/F690-rebuilt-files-differ.md): a job's files were not as it had left them, on its next machine.
+- [F691](bugs/F691-back-on-an-old-disk.md): a job took its own stale files for another's.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.

@@ -16,3 +16,7 @@
 No look can close that gap, since the call comes after it. Only the file system could refuse the write. Nothing has been tried for that.
 
 **Weighed.** A write at the logged offset would make a repeat harmless, but only where there is one writer. Nothing shows that no second will come, and its line would then be overwritten. A repeated line is the lesser harm.
+
+**A file that is written from its beginning** waited for no save at all, so a thawed actor made up to 14 more writes over its successor's later version. After a gap of half a second such a write now waits for a save, in Python and in native code.
+That leaves the one call that was under way, and a saver's, which the net takes for the engine's own. For an append no system could do better: its line must be written elsewhere, and POSIX has no way to revoke another host's descriptor.
+A whole file could be given a new inode by each recovery, which is not built.

@@ -18,4 +18,4 @@ opened after its step had ended. Nothing has been tried for those.
 
 **The later fix.** [The file counts what the thread has appended](../native-files.md#a-librarys-thread) (`tensorboard_points_written_twice.py`). A thread that adds the time itself, or rotates its file, still repeats lines (`thread_of_a_library_stamps_its_lines.py`).
 
-**Such a thread's changes now [wait for cuts](../covered-changes.md),** whatever their bytes. What is left where there can be none is listed under [F13](F13-native-readers.md).
+**Such a thread's changes now [wait for cuts](../covered-changes.md),** whatever their bytes. What is left where there can be none is not fixed, and is merged into [F13](F13-native-readers.md).

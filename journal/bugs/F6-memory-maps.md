@@ -40,3 +40,10 @@ To save each page before its first write
 would need it protected, and then a system call that writes there would fail. What an actor's own thread writes to a map of over 1 MB may be written again too, since it has no room for a whole copy: that happened in one trial of three.
 That goes for its own coroutine too. What a bare callback on its loop writes may be at any size, and nothing has been tried for that. A word that the lost
 attempt had changed, and that the re-run leaves as it first was, keeps the lost attempt's value.
+
+**The later fix: protection.** A large map is now read-only as each stretch begins. The first store to a block faults, and the block's bytes are saved before it goes on (`files/protected.rs`, `large_map_is_stored_to_once.py`).
+The net made that possible, since it opens a block ahead of any system call that would write there. A sweep opens twice as much each time, up to 8 MB, and zeros take no room. The cost was not measured.
+
+A private map that is written back after each save was weighed too. It needs no old bytes, but two processes that share a map under a semaphore would lose each other's updates with no failure at all.
+
+An actor with threads or coroutines has no protection. Its cuts now hold the map in place, so only the stores since the last are repeated (`async_call_adds_to_a_huge_map.py`).

@@ -64,5 +64,5 @@ A frozen process keeps its lock, so its successor waits, with a warning, until i
 
 **The later fix.** In a constructor and a first call, such writes are [on the tape](../native-files.md).
 
-**In later calls each has [a cut ahead of it](../covered-changes.md),** at any size, and with threads too. The copy in the image serves only where there is no cut, which is listed under [F13](F13-native-readers.md).
+**In later calls each has [a cut ahead of it](../covered-changes.md),** at any size, and with threads too. The copy in the image serves only where there is no cut, which is not fixed, and is merged into [F13](F13-native-readers.md).
 Another process's writes are listed under [K54](K54-restore-undoes-anothers-writes.md).
