@@ -17,9 +17,10 @@ Tasks that read a clock in `unrecorded` had the opposite trouble. A savepoint wo
 ## How
 
 - A chain's *standing* is current, in reserve or behind (`store/src/tables/cuts.rs`). A replay that makes a new call, item or reply leaves it behind. The store sees to that, since the replaying worker knows nothing of it.
-- The node turns to the reserve where it used to end the actor, warn or guess. So it does at any call or `put` that is not in the history while some of that is left, since to admit it would spoil the reserve.
+- The node turns to the reserve where it used to end the actor, warn or guess. So it does at any call that is not in the history while others there are left, since to admit it would spoil the reserve.
 - A worker may ask for that too: before it makes a change that is not in the log while logged ones are unread.
-- A logged change takes a cut as it begins and as it ends. An append or a change of names that is restored from the first looks whether it has been made, as a replay would.
+- A logged change takes a cut as it begins, and another follows it. One for every save, reads too, made a program with many requests time out on a crowded machine.
+  An append or a change of names that is restored from the first looks whether it has been made, as a replay would.
 
 ## Cuts that the engine itself lost
 
@@ -39,4 +40,11 @@ Now the net watches the block. A task is saved only if that made no system call 
 
 ## Left
 
-A request that was in flight at a reserve cut raises its client's connection error. A thread that was between a change's save and the change itself, as another's output was cut, may make it twice. Submitted scripts have no cuts.
+A request that was in flight at a reserve cut is made again if it is httpx's. Any other raises its client's connection error. A thread that was between a change's save and the change itself, as another's output was cut, may make it twice. Submitted scripts have no cuts.
+
+## The guesses
+
+An actor whose class named `id`, a port or a thread's ID used to go on with a warning, whatever made its replay differ. That is gone: it is saved instead.
+
+A task's changed call is still matched by its site, where it has no reserve: for a GPU, a secret, or threads that race unseen. To fail such a task at its end was written, and not kept or run.
+An unseeded rollout is promised that it may go on differently, the promise check's rollouts do, and so do the first release's tasks in an upgrade. So the matcher and the turns stay, and no patched name has gone.

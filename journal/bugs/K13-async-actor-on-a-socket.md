@@ -33,6 +33,8 @@ The second at first lost two to four answers in 12 kills. A flush that went with
 
 ## Still open
 
+An actor whose replay differs for any of what follows now goes on from [a cut in reserve](../reserve-cuts.md) (`tests/recovery/test_reserve.py`). That lacks what a native server was sent since the last output.
+
 An open conversation whose answers differ the second time raises `ConnectionResetError`, though the actor lives. [F12](F12-other-clients.md) says why no engine can resume one.
 
 These are not recorded, so a replay talks again, and is ended if a reply differs or the input never comes ([K51](K51-replay-reorders-async-calls.md)): a server in the actor that is native, has wrapped its sockets in `ssl` or can have no cut, a connection to the actor's own child, `loop.sock_recv` on a stream, a thread's blocking socket, and what is

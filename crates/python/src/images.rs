@@ -20,9 +20,12 @@ pyo3::create_exception!(upwell._native, ImageRefused, PyRuntimeError, "The image
 
 pub fn declined(py: Python, why: Declined) -> PyErr {
     let error = SnapshotDeclined::new_err(why.to_string());
-    let is_for_socket = matches!(&why, Declined::Descriptor { target, .. } if target.starts_with("socket:"));
-    let facts = [("is_passing", matches!(why, Declined::Failed(_))), ("is_for_socket", is_for_socket)];
-    facts.into_iter().try_for_each(|(name, fact)| error.value(py).setattr(name, fact)).err().unwrap_or(error)
+    let descriptor =
+        if let Declined::Descriptor { number, target, .. } = &why { Some((*number, target.as_str())) } else { None };
+    let value = error.value(py);
+    let described =
+        value.setattr("is_passing", matches!(why, Declined::Failed(_))).and(value.setattr("descriptor", descriptor));
+    described.err().unwrap_or(error)
 }
 
 pub fn refused(why: Refused) -> PyErr {

@@ -14,6 +14,7 @@ import mmap
 import os
 import pickle
 import posix
+import re
 import signal
 import sys
 import time
@@ -54,6 +55,8 @@ _CREDIT_BYTES, _BYTES_PER_CUT, _BYTES_PER_S = 64 << 20, 1 << 20, 4 << 20
 _LEAST_CHAIN_BYTES = 16 << 20
 _MAX_LINKS = 4000
 """A chain gets a new base once it is as large as that, or so long that it takes a second to restore."""
+_DEVICES = re.compile(r"/dev/pt|/proc/|/sys/|anon_inode:(?!\[event)")
+"""What goes with its machine. A restored process gets an error if it uses one."""
 _RUNNERS = "branches", "completions", "processes", "wakeups", "parallel", "pools"
 """These stand-ins are beneath the user's code, and not in the middle of a change."""
 
@@ -100,6 +103,8 @@ class Cuts:
         self._followed = 0
         """How many there had been when a cut last found one there."""
         self._is_needed = self._is_reserve = False
+        self._leaves_devices = False
+        """They have not gone in a moment. A cut without them is kept in reserve."""
         self.is_refused = False
         """The last that was tried."""
         self._credit_bytes, self._credited_at = float(_CREDIT_BYTES), time.monotonic()
@@ -217,6 +222,8 @@ class Cuts:
                     self._leave_to_history(0)
                 elif refusal and failures <= _retries_after(refusal):
                     time.sleep(_LEAST_REST_S * failures)
+                elif isinstance(refusal, _native.SnapshotDeclined) and not self._leaves_devices:
+                    self._leaves_devices = True
                 elif refusal:
                     cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
                     self._leave_to_history(min(cost_s / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
@@ -351,20 +358,28 @@ class Cuts:
         options["carried_sockets"] = self._servers.inodes() if self._servers else []
         outcome, began_s = None, time.monotonic()
         try:
-            try:
-                outcome = capture(*args, gated=(self.gate, changes), **options)
-            except _native.SnapshotDeclined as refusal:
-                if not getattr(refusal, "is_for_socket", False):
-                    raise
-                self.gate.give_up()
-                self._is_reserve = True
-                outcome = capture(*args, gated=(self.gate, changes), carries_sockets=True, **options)
+            outcome = self._capture_what_can_be(functools.partial(capture, *args), options, changes)
         finally:
             if not isinstance(outcome, Resumed):
                 process.stopped_s += time.monotonic() - began_s
                 for hook in hooks:
                     hook.after_snapshot(is_restored=False)
         return self._come_back(outcome, hooks, *before) if isinstance(outcome, Resumed) else outcome
+
+    def _capture_what_can_be(self, capture: Callable[..., Any], options: dict[str, Any], changes: int) -> Any:
+        while True:
+            try:
+                return capture(gated=(self.gate, self.gate.changes if self._is_reserve else changes), **options)
+            except _native.SnapshotDeclined as refusal:
+                number, target = getattr(refusal, "descriptor", None) or (-1, "")
+                if target.startswith("socket:") and not options.get("carries_sockets"):
+                    options["carries_sockets"] = True
+                elif self._leaves_devices and _DEVICES.match(target) and _is_yet_to_leave(number, target, options):
+                    options["leave_fds"].append(number)
+                else:
+                    raise
+                self.gate.give_up()
+                self._is_reserve = True
 
     def _come_back(
         self,
@@ -403,6 +418,12 @@ def _retries_after(refusal: Exception) -> int:
     if isinstance(refusal, _LeftToHistory):
         return 0
     return _PASSING_RETRIES if getattr(refusal, "is_passing", False) else _RETRIES
+
+
+def _is_yet_to_leave(number: int, target: str, options: dict[str, Any]) -> bool:
+    """It may be a child's."""
+    is_own = any((it.number, it.path) == (number, target) for it in _native.open_descriptors())
+    return is_own and number not in options["leave_fds"]
 
 
 def _name_thread() -> None:

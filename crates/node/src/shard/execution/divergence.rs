@@ -91,8 +91,8 @@ impl Replay<'_> {
             return Some(self.attempt.admit(step, question));
         }
         if job.has_reserve()
-            && !matches!(question.asks, Asks::Wait)
-            && self.attempt.has_more_to_replay(step)
+            && matches!(question.asks, Asks::Submission(_))
+            && self.attempt.owes_calls(step)
             && self.turns_to_reserve(cx, ledger)
         {
             return None;
