@@ -105,3 +105,13 @@ fn jitter_is_not_taken_for_a_queue() {
         assert!(shares[purpose as usize] > 0.8, "{shares:?}");
     }
 }
+
+#[test]
+fn waits_for_busy_cores_are_not_taken_for_a_queue() {
+    let wait_us = |number: u64| -12_000.0 * (xxh3_64(&number.to_le_bytes()) as f64 / u64::MAX as f64).ln();
+    let round_trip = |number: u64| Duration::from_micros(2_000 + wait_us(number) as u64);
+    for purpose in Purpose::ALL {
+        let shares = saturate_with(1_000, round_trip, &[&[lane(1, purpose)]]).shares[0];
+        assert!(shares[purpose as usize] > 0.7, "{shares:?}");
+    }
+}

@@ -19,6 +19,9 @@ const DELAY_PER_BASE: f64 = 1.25;
 const DELAY_PER_JITTER: u32 = 8;
 const MOST_JITTER_PER_BASE: u32 = 2;
 const MOST_JITTER: Duration = Duration::from_millis(16);
+/// A queue on the link delays every piece, and a wait for a core or a disk only some. So, much as in CoDel, one
+/// that is far quicker than the rest keeps this many slow ones from shrinking the window.
+const EXCUSED_SAMPLES: u32 = 32;
 pub const MIN_PIECE_BYTES: u64 = 16 << 10;
 pub const MAX_PIECE_BYTES: u64 = 1 << 20;
 /// Enough that the link stays busy while one is being acknowledged.
@@ -57,6 +60,7 @@ pub struct Window {
     in_flight_bytes: u64,
     /// Of the last sample: the time that it was allowed, over the time that it took.
     last_ratio: f64,
+    excused_samples: u32,
     shrunk_at: Time,
     /// The last sample's delay beyond its base, and the usual difference between one such and the next.
     last_excess: Duration,
@@ -76,6 +80,7 @@ impl Default for Window {
             size_bytes,
             in_flight_bytes,
             last_ratio,
+            excused_samples: 0,
             shrunk_at,
             last_excess,
             jitter,
@@ -122,12 +127,14 @@ impl Window {
         let least = if purpose == Purpose::Awaited { AWAITED_DELAY } else { BACKGROUND_DELAY };
         let allowed = least.max(base.mul_f64(DELAY_PER_BASE) + for_jitter);
         let ratio = allowed.as_secs_f64() / took.as_secs_f64().max(f64::MIN_POSITIVE);
-        // One slow piece may only have waited for a core or a disk.
+        let has_met_no_queue = ratio >= 1.0 && excess * 3 < self.queueing;
+        self.excused_samples = if has_met_no_queue { EXCUSED_SAMPLES } else { self.excused_samples.saturating_sub(1) };
+        let is_queued = self.excused_samples == 0;
         let kinder = ratio.max(std::mem::replace(&mut self.last_ratio, ratio));
         let mut size = self.size_bytes as f64;
-        if kinder < 1.0 && now - self.shrunk_at >= took {
+        if is_queued && kinder < 1.0 && now - self.shrunk_at >= took {
             (size, self.shrunk_at) = (size * kinder.max(0.5), now);
-        } else if was_limited {
+        } else if was_limited && (is_queued || kinder >= 1.0) {
             size += bytes as f64 * ((ratio - 1.0).clamp(0.0, 1.0) + FAIRNESS_BYTES / size);
         }
         self.size_bytes = (size as u64).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
