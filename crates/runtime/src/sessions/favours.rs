@@ -11,6 +11,8 @@ use crate::os::process::Process;
 const FAVOUR: i32 = 15;
 /// How long a favour outlasts the last sign of a replay.
 const AFTERGLOW: Duration = Duration::from_secs(1);
+/// A worker gives no such sign while it fetches and loads a checkpoint.
+const LONGEST_RESTORE: Duration = Duration::from_secs(15);
 
 /// Until when each worker is favoured, and how nice it was before.
 #[derive(Default)]
@@ -20,25 +22,31 @@ fn is_of_a_replay(reply: &Reply) -> bool {
     match reply {
         Reply::Run(run) => run.replaying || run.finished,
         Reply::Identity { replaying, .. } => *replaying,
-        Reply::Restore { .. } => true,
         _ => false,
     }
 }
 
 impl Favours {
     pub fn handle_reply(&mut self, now: Time, id: SessionId, reply: &Reply, worker: &Process) {
-        if is_of_a_replay(reply) {
-            self.grant(now, id, worker);
+        match reply {
+            Reply::Restore { .. } => self.grant_until(now + LONGEST_RESTORE, id, worker),
+            _ if is_of_a_replay(reply) => self.grant(now, id, worker),
+            Reply::Run(_) if let Some((until, _)) = self.0.get_mut(&id) => *until = (now + AFTERGLOW).min(*until),
+            _ => {}
         }
     }
 
-    /// Only a privileged node can.
     pub fn grant(&mut self, now: Time, id: SessionId, worker: &Process) {
+        self.grant_until(now + AFTERGLOW, id, worker);
+    }
+
+    /// Only a privileged node can.
+    fn grant_until(&mut self, end: Time, id: SessionId, worker: &Process) {
         if let Some((until, _)) = self.0.get_mut(&id) {
-            *until = now + AFTERGLOW;
+            *until = end;
         } else if let Some(usual) = worker.niceness() {
             worker.set_niceness(usual - FAVOUR);
-            self.0.insert(id, (now + AFTERGLOW, usual));
+            self.0.insert(id, (end, usual));
         }
     }
 
