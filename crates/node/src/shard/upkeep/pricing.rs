@@ -11,7 +11,7 @@ use crate::shard::placement::mobility_of;
 /// A large declared result is copied, and its lineage cut, if recomputing it could take longer than this.
 pub(crate) const REBUILD_BUDGET: Duration = Duration::from_millis(250);
 /// What a re-run costs beyond its own work. It bounds the length of a chain of very short tasks.
-pub(crate) const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
+pub(crate) const REBUILD_OVERHEAD: Duration = Duration::from_millis(10);
 
 /// What recomputing a task's large inputs would cost.
 pub(crate) fn cost_of_inputs(objects: &Objects, spec: &Spec) -> Duration {
