@@ -22,6 +22,11 @@ const INPUT_GAP: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy)]
 pub struct Spares<'a>(pub &'a Path);
 
+/// Only for writing, or else it would pass for a file that the process updates, which no image holds.
+fn create(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).open(path)
+}
+
 impl Spares<'_> {
     pub(super) fn path_of(self, digest: Digest) -> PathBuf {
         self.0.join(format!("{:032x}", u128::from_le_bytes(digest)))
@@ -36,7 +41,7 @@ impl Spares<'_> {
         let (bytes, path) = (library.metadata()?.len(), self.path_of(digest));
         self.make_room(bytes, false)?;
         let draft = path.with_extension(rustix::thread::gettid().as_raw_nonzero().to_string());
-        let mut copy = File::create_new(&draft)?;
+        let mut copy = create(&draft)?;
         library.rewind()?;
         let outcome = io::copy(&mut library, &mut copy).and_then(|_| copy.sync_data());
         outcome.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))
@@ -58,7 +63,7 @@ impl Spares<'_> {
         }
         self.make_room(bytes, true)?;
         original.rewind()?;
-        io::copy(&mut original.take(bytes), &mut File::create_new(path)?).map(drop)
+        io::copy(&mut original.take(bytes), &mut create(&path)?).map(drop)
     }
 
     fn make_room(self, bytes: u64, is_large: bool) -> io::Result<()> {
