@@ -147,6 +147,60 @@ def test_an_actor_that_cannot_be_pickled_comes_back_from_a_snapshot(testbed, tmp
     assert beginnings(tmp_path) == 1
 
 
+def test_a_small_change_costs_a_small_delta_on_each_node_that_the_actor_comes_to(testbed, tmp_path):
+    @upwell.remote(checkpoint="snapshot")
+    class World:
+        def __init__(self):
+            sign(tmp_path)
+            self.cells, self.steps = np.random.default_rng(0).integers(0, 256, 40 << 20, np.uint8), 0
+
+        def step(self):
+            self.steps += 1
+            self.cells[self.steps * 4099] ^= 1
+            with upwell.unrecorded():
+                (own,) = (it for it in gc.get_objects() if isinstance(it, writing.Writing))
+                (tmp_path / "chain").write_text(f"{own.base and own.base.ref.hex()} {len(own._deltas.kept)}")
+
+        def changed(self):
+            return np.flatnonzero(self.cells != np.random.default_rng(0).integers(0, 256, 40 << 20, np.uint8)).tolist()
+
+    def chain_beyond(length):
+        upwell.get(calls.append(world.step.remote()) or calls[-1])
+        base, deltas = (tmp_path / "chain").read_text().split()
+        return int(deltas) > length and (base, int(deltas))
+
+    world, calls = World.options(**on_node(testbed.cluster.other_node()["id"], soft=True)).remote(), []
+    base, length = until(lambda: chain_beyond(1))
+    for kill in testbed.kill_node_of, testbed.kill_worker_of:
+        kill("World")
+        later_base, length = until(lambda length=length: chain_beyond(length + 1))
+        assert later_base == base
+    assert upwell.get(world.changed.remote()) == [4099 * step for step in range(1, len(calls) + 1)]
+    assert beginnings(tmp_path) == 1
+
+
+def test_rollouts_whose_node_dies_are_replayed_beside_their_actors(testbed):
+    @upwell.remote(num_cpus=0)
+    def rollout(ledger):
+        while not upwell.get(ledger.add.remote(0)):
+            time.sleep(0.05)
+
+    def homes(name):
+        return sorted(row["node"] for row in testbed.listed(name) if row["node"] not in (None, doomed))
+
+    placed = on_node(doomed := testbed.cluster.other_node()["id"], soft=True)
+    ledgers = [Ledger.options(**placed).remote() for _ in range(4)]
+    rollouts = [rollout.options(**placed).remote(ledger) for ledger in ledgers]
+    for ledger in ledgers:
+        await_more(ledger, 2)
+    testbed.kill_node(doomed)
+    for ledger in ledgers:
+        await_more(ledger, 2)
+    assert len(homes("rollout")) == 4
+    assert homes("rollout") == sorted(row["node"] for row in testbed.list("actors"))
+    upwell.get([*(ledger.close.remote() for ledger in ledgers), *rollouts])
+
+
 def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed, tmp_path):
     def note_base(_self, path):
         with upwell.unrecorded():

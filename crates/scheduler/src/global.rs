@@ -265,6 +265,8 @@ fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool
         // Equals take turns, or the first of them would get every small overflow.
         let Some(best) = roomy.min_by_key(|c| {
             (
+                // Nothing else would keep one node from getting all the tasks that reserve no CPU.
+                if shape.class == Class::Task && shape.resources.cpu == 0 { c.granted } else { 0 },
                 !shares_a_trip(c),
                 is_dealt && c.granted > 0,
                 crowding(&c.account.expected),
@@ -384,6 +386,14 @@ mod tests {
     #[test]
     fn a_few_tasks_go_to_one_node_but_take_only_half_of_its_room() {
         assert_eq!(grant(&mut cluster(&[0, 4, 4, 4]), Time(0), Class::Task, 3), [(2, 2), (3, 1)]);
+    }
+
+    #[test]
+    fn tasks_that_reserve_no_cpu_are_dealt_round() {
+        let shape = Shape { class: Class::Task, terms: Default::default(), resources: Resources::default() };
+        let (want, total) = (Want { shape, count: 6, may_queue: true, parcel: None }, Resources::cpus(4));
+        let grants = cluster(&[0, 4, 1, 0]).grant(Time(0), NodeId(1), (&want, None), |_| Some(&total), |_| true);
+        assert_eq!(grants, [2, 3, 4].map(|node| (NodeId(node), 2)));
     }
 
     #[test]

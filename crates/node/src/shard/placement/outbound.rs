@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use upwell_protocol::{CallerId, GroupId, Shape, TaskId, Time, Want};
+use upwell_protocol::{CallerId, Class, GroupId, Resources, Shape, TaskId, Time, Want};
 use upwell_scheduler::Surplus;
 
 /// One request for credit asks about the jobs of this many placement groups, and the next about others.
@@ -58,6 +58,15 @@ impl Outbound {
         let jobs = taken.flat_map(|(_, jobs)| jobs).map(|(_, job)| job).collect();
         self.by_group.retain(|_, lines| !lines.is_empty());
         jobs
+    }
+
+    pub fn retain_tasks_that_need_nothing(&mut self, mut stays: impl FnMut(&Shape, TaskId) -> bool) {
+        for ((shape, _), jobs) in self.by_group.get_mut(&None).into_iter().flatten() {
+            if shape.class == Class::Task && shape.resources == Resources::default() {
+                jobs.retain(|(_, job)| stays(shape, *job));
+            }
+        }
+        self.tidy(None, |_| false);
     }
 
     /// What to ask for next.

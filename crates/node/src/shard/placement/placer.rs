@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use upwell_protocol::{
-    BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Line, NodeId, NodeInfo, Overdue, Peer, Placement,
-    PlacementMessage, Resources, ShardId, Spec, TaskId, Time, WhenBusy, earliest,
+    ActorId, BlobId, CallerId, Class, Demand, Duration, Duty, Failure, GroupId, Line, NodeId, NodeInfo, Overdue, Peer,
+    Placement, PlacementMessage, Resources, ShardId, Spec, TaskId, Time, WhenBusy, earliest,
 };
 use upwell_scheduler::{Asker, Local, Mobility, OVERDUE, Reach, Reporter, Schedulers, Surplus};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
@@ -67,6 +67,14 @@ fn is_bound_here(cx: &Context, job: &Job) -> bool {
     *placement == Placement::Node { node: cx.me(), soft: false }
         && cx.view.duty(cx.me()) == Duty::Draining
         && cx.view.living(cx.me()).is_some_and(|info| info.resources.covers(resources))
+}
+
+fn has_run(task: &Job) -> bool {
+    task.step(0).is_some_and(|step| step.has_run())
+}
+
+fn first_actor(job: &Job) -> Option<ActorId> {
+    job.spec().refs.iter().find_map(|id| id.as_actor())
 }
 
 fn is_absent(cx: &Context, node: NodeId) -> bool {
@@ -241,6 +249,8 @@ impl Placer {
             }
             // An actor is placed for life, which is worth a look at the whole cluster.
             _ if is_fresh && job.actor.is_some() && view.members.len() > 1 => return Destination::Outbound,
+            // These would never overflow, so all of a dead node's would be replayed on the one that has its shard.
+            _ if !at_home && job.actor.is_none() && needs.cpu == 0 && has_run(job) => return Destination::Outbound,
             _ => {}
         }
         let is_following = is_fresh || (job.moves < MAX_MOVES && job.last_move == Some(MoveReason::Preference));
@@ -251,7 +261,7 @@ impl Placer {
 
     /// The node of the first actor whose handle the task takes, or else that of its largest absent argument.
     fn attraction(&mut self, cx: &Context, tables: &Tables, job: &Job) -> Option<NodeId> {
-        if let Some(actor) = job.spec().refs.iter().find_map(|id| id.as_actor()) {
+        if let Some(actor) = first_actor(job) {
             return Some(tables.host(actor).home());
         }
         let blobs = job.spec().needs.iter().filter_map(|id| tables.objects().value(*id)?.0.blob());
@@ -339,12 +349,28 @@ impl Placer {
         self.unanswered_by = None;
         let was_spare = self.outbound.is_empty() && grants.iter().any(|grants| !grants.is_empty());
         let (wanted, mut used) = (self.asked.iter().map(|it| it.want.count).sum(), 0);
-        for (surplus, grants) in std::mem::take(&mut self.asked).into_iter().zip(grants) {
+        let (tasks, actors): (Vec<_>, Vec<_>) = (std::mem::take(&mut self.asked).into_iter().zip(grants))
+            .partition(|(surplus, _)| surplus.want.shape.class == Class::Task);
+        for (surplus, grants) in actors.into_iter().chain(tasks) {
+            let has_followers = surplus.want.shape.class == Class::DisplacedActor && !grants.is_empty();
             for (node, count) in grants {
                 used += (0..count).take_while(|_| self.pass_on(cx, ledger, executor, &surplus, node)).count() as u32;
             }
+            if has_followers {
+                self.send_after_actors(cx, ledger);
+            }
         }
         self.asker.handle_answer(cx.now, wanted, used, was_spare);
+    }
+
+    /// Tasks that are to be replayed go where their actors have gone, as new ones would.
+    fn send_after_actors(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        self.outbound.retain_tasks_that_need_nothing(|shape, job| {
+            let (tables, suits) = (ledger.tables(), shape.terms.filter(cx.view, &shape.resources));
+            let host = tables.job(job).filter(|job| has_run(job)).and_then(first_actor).map(|actor| tables.host(actor));
+            let to = host.filter(|to| *to != ledger.shard && cx.view.working(to.home()).is_some_and(suits));
+            to.map(|to| ledger.commit(cx, Record::Move { job, to, reason: MoveReason::Overflow })).is_none()
+        });
     }
 
     /// Spends one credit on whichever job of that shape is still waiting. Returns whether there was one.
