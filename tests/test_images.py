@@ -107,6 +107,42 @@ def test_a_thread_that_was_about_to_sleep_wakes_on_a_machine_whose_clock_is_behi
     assert run(RESTORE, folder=tmp_path) == "False\n"
 
 
+def test_a_childs_timers_go_on_through_machines_whose_clocks_differ(tmp_path):
+    (tmp_path / "child.py").write_text("""if True:
+        import asyncio, sys, threading, time
+
+        def tick(event, wait):
+            while not wait(0.02):
+                event.set()
+
+        waits = time.sleep, threading.Event().wait, lambda seconds: asyncio.run(asyncio.sleep(seconds))
+        ticks, last_s = {threading.Event(): wait for wait in waits}, time.monotonic()
+        for each in ticks.items():
+            threading.Thread(target=tick, args=each, daemon=True).start()
+        for _ in sys.stdin:
+            for event in [*ticks] * 2:
+                event.clear()
+                event.wait()
+            print(last_s + 0.02 <= (last_s := time.monotonic()), flush=True)
+    """)
+    program = """
+        import os, subprocess, sys
+
+        child = subprocess.Popen([sys.executable, "child.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        while True:
+            os.write(child.stdin.fileno(), b"\\n")
+            print(child.stdout.readline().decode(), end="", flush=True)
+            with open("image", "wb") as out:
+                outcome = capture_image(out.fileno(), carries_children=True)
+            if not isinstance(outcome, Resumed):
+                break
+        outcome.wait()
+    """
+    for source, uptime_s in (program, 2000000), (RESTORE, 3000000), (RESTORE, 1000000), (RESTORE, 0), (RESTORE, 500000):
+        clock = "unshare", "--map-root-user", "--fork", "--time", f"--monotonic={uptime_s}"
+        assert run(source, *clock, folder=tmp_path) == "True\n"
+
+
 def test_a_process_that_has_opened_a_gpu_is_declined_at_once(tmp_path):
     program = """
         import socket

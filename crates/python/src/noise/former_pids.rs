@@ -54,7 +54,11 @@ pub fn translate_path(argument: &mut usize) -> Option<()> {
 /// The same for a call that the net has caught.
 pub fn translate(call: &mut Syscall, buffer: &mut [u8]) -> Option<()> {
     (COUNT.load(Relaxed) > 0).then_some(())?;
-    call.processes().iter().for_each(|place| translate_pid(&mut call.arguments[*place]));
+    // A restored child may have had the ID that this process has now, which only a `kill` is likely to mean it by.
+    let means_itself = |pid: usize| pid as u32 == process::id() && call.number != libc::SYS_kill;
+    let places =
+        if call.processes().iter().any(|place| means_itself(call.arguments[*place])) { &[] } else { call.processes() };
+    places.iter().for_each(|place| translate_pid(&mut call.arguments[*place]));
     let (argument, mut path) = (&mut call.arguments[call.path()?], [0; PATH_BYTES]);
     let length = upwell_interpose::read_memory(*argument, &mut path);
     translate_into(CStr::from_bytes_until_nul(&path[..length]).ok()?, buffer, argument)

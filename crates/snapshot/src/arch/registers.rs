@@ -21,6 +21,13 @@ pub const CALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
 /// `mov eax, NUMBER; syscall`.
 pub type CallSite = [u8; 7];
 
+pub const NEAR_JUMP_BYTES: usize = 5;
+
+/// If this is such a jump, which ends at `end`.
+pub fn near_jump_target(code: &[u8], end: usize) -> Option<usize> {
+    Some(end.wrapping_add_signed(i32::from_le_bytes(code.strip_prefix(&[0xe9])?.try_into().ok()?) as isize))
+}
+
 pub fn number_called_at(site: &CallSite) -> Option<c_long> {
     let [0xb8, low, high, 0, 0, 0x0f, 0x05] = *site else { return None };
     Some(u16::from_le_bytes([low, high]).into())

@@ -1,4 +1,5 @@
-//! The code that lets a restored child go on knowing processes by their old IDs. It refers to nothing outside itself.
+//! The code that lets a restored child go on knowing processes by their old IDs, and its old monotonic clock.
+//! It refers to nothing outside itself.
 //!
 //! It is called in place of a system call, with the number in `eax` and its duties in `ecx`, and spoils no more
 //! registers than the kernel would. It stays in later images, so its header and its table's place are part of the format.
@@ -11,7 +12,7 @@ use libc::*;
 
 use crate::arch::{CALL_INSTRUCTION, TRANSLATOR_TABLE};
 
-const ENTRY: usize = 16;
+const ENTRY: usize = 32;
 /// Where it has those of each of the first 512 calls.
 const DUTIES: usize = TRANSLATOR_TABLE - 512;
 
@@ -21,17 +22,22 @@ const RESULT: u8 = 4;
 const SIGNAL_INFO: u8 = 8;
 const FIRST_PATH: u8 = 16;
 const SECOND_PATH: u8 = 32;
+const CLOCK: u8 = 64;
+const DEADLINE: u8 = 128;
+const MONOTONIC_CLOCKS: u32 =
+    1 << CLOCK_MONOTONIC | 1 << CLOCK_MONOTONIC_RAW | 1 << CLOCK_MONOTONIC_COARSE | 1 << CLOCK_BOOTTIME;
 
 global_asm!(
     ".pushsection .text.upwell_snapshot, \"ax\"",
     ".globl upwell_translator, upwell_translator_end",
     ".hidden upwell_translator, upwell_translator_end",
     "upwell_translator:",
-    "  .ascii \"upwlids1\"",
-    "  .long .Lcalled - upwell_translator, .Lagain - upwell_translator",
-    "  push rbx; push rbp; push rdi; push rsi; push rax; push rcx; mov rbp, rsp",
+    "  .ascii \"upwlids2\"",
+    "  .long .Lcalled - upwell_translator, .Lagain - upwell_translator, .Lread_clock - upwell_translator, 0",
+    ".Lahead: .quad 0",
+    "  push rbx; push rbp; push r10; push rdx; push rdi; push rsi; push rax; push rcx; mov rbp, rsp",
     ".Lagain:",
-    "  mov rsp, rbp; mov rdi, [rbp + 24]; mov rsi, [rbp + 16]",
+    "  mov rsp, rbp; mov rdi, [rbp + 24]; mov rsi, [rbp + 16]; mov rdx, [rbp + 32]; mov r10, [rbp + 40]",
     "  test byte ptr [rbp], {first}; jz 2f",
     "  mov ebx, edi; call .Lpresent; movsxd rdi, ebx",
     "2:test byte ptr [rbp], {second}; jz 2f",
@@ -41,13 +47,35 @@ global_asm!(
     "  mov rbx, rdi; sub rsp, 128; call .Lpath; mov rdi, rbx",
     "2:test byte ptr [rbp], {second_path}; jz 2f",
     "  mov rbx, rsi; sub rsp, 128; call .Lpath; mov rsi, rbx",
+    "2:test byte ptr [rbp], {deadline}; jz 2f; sub rsp, 16; cmp dword ptr [rbp + 8], {futex}; je 3f",
+    "  test sil, {absolute}; jz 2f; call .Lis_monotonic; jnc 2f; mov rbx, rdx; call .Ldeadline; mov rdx, rbx; jmp 2f",
+    "3:mov eax, esi; and eax, {but_private}; cmp eax, {wait_until}; jne 2f; mov rbx, r10; call .Ldeadline; mov r10, rbx",
     "2:mov rax, [rbp + 8]; syscall",
     ".Lcalled:",
     "  test byte ptr [rbp], {result}; jz 2f; test rax, rax; jle 2f",
     "  mov ebx, eax; call .Lknown; mov eax, ebx",
     "2:test byte ptr [rbp], {signal_info}; jz 2f; test rax, rax; jnz 2f; test rdx, rdx; jz 2f",
     "  mov ebx, [rdx + 16]; call .Lknown; mov [rdx + 16], ebx",
-    "2:lea rsp, [rbp + 16]; pop rsi; pop rdi; pop rbp; pop rbx; ret",
+    "2:test byte ptr [rbp], {clock}; jz 2f; test rax, rax; jnz 2f; call .Lis_monotonic; jnc 2f",
+    "  mov rbx, rsi; mov rax, [rip + .Lahead]; call .Llater; xor eax, eax",
+    "2:lea rsp, [rbp + 16]; pop rsi; pop rdi; pop rdx; pop r10; pop rbp; pop rbx; ret",
+    // It takes the place of the vDSO's function.
+    ".Lread_clock:",
+    "  mov eax, {clock_gettime}; mov ecx, {clock}; jmp .Lahead + 8",
+    // Of the clock in `edi`, by the carry flag.
+    ".Lis_monotonic:",
+    "  cmp edi, 32; jae 2f; mov ecx, {monotonic_clocks}; bt ecx, edi",
+    "2:ret",
+    // Points `rbx` to a copy of its time, in the 16 bytes below `rbp`, by the kernel's clock.
+    ".Ldeadline:",
+    "  test rbx, rbx; jz 2f; mov rax, [rbx]; mov [rbp - 16], rax; shr rax, 40; jnz 2f",
+    "  mov rax, [rbx + 8]; mov [rbp - 8], rax; lea rbx, [rbp - 16]; mov rax, [rip + .Lahead]; neg rax",
+    // Adds the nanoseconds in `rax` to the time at `rbx`.
+    ".Llater:",
+    "  push rdx; add rax, [rbx + 8]; cqo; mov ecx, 1000000000; idiv rcx; test rdx, rdx; jns 3f; add rdx, rcx; dec rax",
+    "3:add rax, [rbx]; jns 3f; xor eax, eax",
+    "3:mov [rbx], rax; mov [rbx + 8], rdx; pop rdx",
+    "2:ret",
     // From the present ID in `ebx` to the one that the program knows.
     ".Lknown:",
     "  lea rcx, [rip + upwell_translator + {table} - 8]",
@@ -85,6 +113,14 @@ global_asm!(
     signal_info = const SIGNAL_INFO,
     first_path = const FIRST_PATH,
     second_path = const SECOND_PATH,
+    clock = const CLOCK,
+    deadline = const DEADLINE,
+    monotonic_clocks = const MONOTONIC_CLOCKS,
+    futex = const SYS_futex,
+    but_private = const !FUTEX_PRIVATE_FLAG,
+    wait_until = const FUTEX_WAIT_BITSET,
+    absolute = const TIMER_ABSTIME,
+    clock_gettime = const SYS_clock_gettime,
     table = const TRANSLATOR_TABLE,
     by_id = const P_PID,
     by_descriptor = const P_PIDFD,
@@ -97,13 +133,16 @@ unsafe extern "C" {
     static upwell_translator_end: u8;
 }
 
-/// It begins with a mark of eight bytes, and the offsets of the end of its system call and of the place to begin again.
-pub fn translator_code() -> Vec<u8> {
+/// It begins with a mark of eight bytes. Then come the offsets of the end of its system call, of the place to begin again
+/// and of its function for reading clocks, a gap, and by how much its monotonic clock is ahead of the kernel's.
+pub fn translator_code(ahead_ns: i64) -> Vec<u8> {
     let (start, end) = (&raw const upwell_translator, &raw const upwell_translator_end);
     // SAFETY: the two labels enclose code, which is readable and never changes.
     let mut code = unsafe { slice::from_raw_parts(start, end.addr() - start.addr()) }.to_vec();
     code.resize(DUTIES, 0);
-    code.extend((0..).map(duties).take(TRANSLATOR_TABLE - DUTIES));
+    code[ENTRY - size_of::<i64>()..ENTRY].copy_from_slice(&ahead_ns.to_le_bytes());
+    let needless = if ahead_ns == 0 { CLOCK | DEADLINE } else { 0 };
+    code.extend((0..).map(|number| duties(number) & !needless).take(TRANSLATOR_TABLE - DUTIES));
     code
 }
 
@@ -152,6 +191,8 @@ fn duties(number: c_long) -> u8 {
         SYS_kill | SYS_tgkill | SYS_rt_sigqueueinfo | SYS_rt_tgsigqueueinfo | SYS_pidfd_open | SYS_prlimit64 => FIRST,
         SYS_sched_getaffinity | SYS_sched_setaffinity | SYS_sched_getscheduler | SYS_sched_setscheduler => FIRST,
         SYS_getpriority | SYS_setpriority => SECOND,
+        SYS_clock_gettime => CLOCK,
+        SYS_futex | SYS_clock_nanosleep => DEADLINE,
         SYS_setpgid => FIRST | SECOND,
         SYS_waitid => SECOND | SIGNAL_INFO,
         SYS_open | SYS_stat | SYS_lstat | SYS_access | SYS_readlink => FIRST_PATH,

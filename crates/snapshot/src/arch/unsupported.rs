@@ -49,7 +49,7 @@ never_called! {
     fn call_stub(c_long) -> Vec<u8>;
     fn has_optional_registers() -> bool;
     fn has_optional_registers_by(impl FnOnce(c_long, usize) -> io::Result<usize>) -> bool;
-    fn translator_code() -> Vec<u8>;
+    fn translator_code(i64) -> Vec<u8>;
     fn lead_up_bytes(&[u8]) -> Option<usize>;
     fn translated_call(usize, usize, usize) -> Vec<u8>;
     fn request_optional_registers() -> io::Result<()>;

@@ -3,7 +3,7 @@
 
 mod handover;
 mod staging;
-mod vdso;
+pub mod vdso;
 
 use std::convert::Infallible;
 use std::fs::File;

@@ -39,6 +39,12 @@ pub fn redirections(old: Vdso, new: Option<Vdso>) -> Result<Vec<(usize, Vec<u8>)
     Ok(patches)
 }
 
+/// Where in the table an old vDSO's function leads.
+pub fn entry_of(old: Vdso, name: &[u8]) -> std::io::Result<usize> {
+    let place = functions(old).map_err(std::io::Error::other)?.iter().position(|(other, _)| *other == name);
+    Ok(old.1 - PAGE_BYTES + place.ok_or(std::io::ErrorKind::NotFound)? * TABLE_ENTRY_BYTES)
+}
+
 fn functions((code, start): Vdso<'_>) -> object::Result<Vec<(&[u8], usize)>> {
     let header = FileHeader64::<Endianness>::parse(code)?;
     let endian = header.endian()?;

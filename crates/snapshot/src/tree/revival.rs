@@ -25,7 +25,7 @@ use crate::image::{Manifest, OpenedFile};
 use crate::process::{SignalAction, TIMERS};
 use crate::restore::{Pages, Staging};
 use crate::sys::{self, address, syscall};
-use crate::threads::{Rseq, Wait, or_die};
+use crate::threads::{Rseq, or_die};
 use crate::{Refused, process};
 
 /// The processes that these replace may have yet to end, and to remove what they leave.
@@ -286,10 +286,10 @@ impl Revival<'_> {
         threads[0].call(&memory, libc::SYS_munmap, &[report.scaffold.start, report.scaffold.len()])?;
         for (thread, old) in threads.iter_mut().zip(&state.threads) {
             thread.set_vector_registers(&old.vector_registers)?;
-            thread.registers = begin_call_again(old.registers, &memory, sys::monotonic_ns() - state.stopped_ns)?;
+            thread.registers = begin_call_again(old.registers, &memory)?;
             thread.mask = old.mask;
         }
-        translation::install(&memory, threads, &self.code_with_system_calls(member, state), renamed)
+        translation::install(&memory, threads, state, &self.code_with_system_calls(member, state), renamed)
     }
 
     fn code_with_system_calls(&self, member: &Member, state: &State) -> Vec<Range<usize>> {
@@ -370,8 +370,8 @@ fn register(thread: &Tracee, old: &Thread, memory: &Memory) -> io::Result<()> {
     Ok(())
 }
 
-/// As the kernel would have, but with its deadline moved to this machine's clock.
-fn begin_call_again(registers: Registers, memory: &Memory, clock_jump_ns: i64) -> io::Result<Registers> {
+/// As the kernel would have.
+fn begin_call_again(registers: Registers, memory: &Memory) -> io::Result<Registers> {
     let (end, arguments) = (registers.instruction(), registers.arguments());
     let number = match registers.interrupted_call() {
         None => return Ok(registers.at(end, registers.result())),
@@ -384,11 +384,5 @@ fn begin_call_again(registers: Registers, memory: &Memory, clock_jump_ns: i64) -
         number => number,
     };
     let Some(number) = number else { return Ok(registers.at(end, -libc::EINTR as isize)) };
-    if let Some(deadline) = Wait::monotonic_deadline_of(number, arguments) {
-        let old = memory.read(deadline, size_of::<libc::timespec>())?;
-        let [seconds, nanoseconds] = [0, 1].map(|place| i64::from_ne_bytes(old.as_chunks().0[place]));
-        memory
-            .write(deadline, sys::later([seconds, nanoseconds], clock_jump_ns).map(i64::to_ne_bytes).as_flattened())?;
-    }
     Ok(registers.at(end - arch::CALL_INSTRUCTION.len(), number as isize))
 }

@@ -2,18 +2,27 @@
 //!
 //! So each place in its program or its C library that makes a system call about a process is sent through a *translator*, which has a
 //! table of both.
+//!
+//! On a machine that was started later, that also keeps its monotonic clock from going back, or its timers would stall.
 
 use std::io;
 use std::ops::Range;
 
+use super::State;
 use super::tracee::{Memory, Tracee};
 use crate::arch::{self, Registers, TRANSLATOR_TABLE};
 use crate::maps::Mapping;
+use crate::restore::vdso;
+use crate::sys;
+use crate::threads::Wait;
 
-const BYTES: usize = 32 << 10;
+const BYTES: usize = 64 << 10;
 /// Where the code for each place begins.
 const CALLS: usize = 16 << 10;
 const MARK_BYTES: usize = 8;
+const HEADER_BYTES: usize = 32;
+/// A clock that jumps forward is only a pause.
+const HARMLESS_SETBACK_NS: i64 = 1_000_000;
 const LOWEST_ADDRESS: usize = 1 << 20;
 /// It must be within a short jump.
 const MAX_DISTANCE: usize = 1 << 30;
@@ -23,29 +32,34 @@ pub struct Translator {
     /// The end of its system call, and where a thread that waits in that begins again.
     called: usize,
     again: usize,
+    read_clock: usize,
+    ahead_ns: i64,
 }
 
 /// Those that earlier restores have put there.
 pub fn find(memory: &Memory) -> Vec<Translator> {
-    let read = |start: usize| {
-        let header = memory.read(start, 2 * MARK_BYTES).ok()?;
-        let offsets = header.strip_prefix(&arch::translator_code()[..MARK_BYTES])?.as_chunks().0;
-        let [called, again] = [0, 1].map(|place| start + u32::from_le_bytes(offsets[place]) as usize);
-        Some(Translator { start, called, again })
-    };
+    let read = |start| Translator::read(memory, start);
     let is_like = |it: &&Mapping| !it.has_file() && it.protection.bits() as i32 == libc::PROT_READ | libc::PROT_EXEC;
     let like = memory.mappings.iter().filter(is_like).filter(|it| it.range.len() <= 8 * BYTES);
     like.flat_map(|it| (it.range.start.next_multiple_of(BYTES)..it.range.end).step_by(BYTES)).filter_map(read).collect()
 }
 
 impl Translator {
-    /// Anywhere else in it, a thread has an ID in hand that a restore would outdate.
+    fn read(memory: &Memory, start: usize) -> Option<Self> {
+        let header = memory.read(start, HEADER_BYTES).ok()?;
+        let offsets = header.strip_prefix(&arch::translator_code(0)[..MARK_BYTES])?.as_chunks().0;
+        let [called, again, read_clock] = [0, 1, 2].map(|place| start + u32::from_le_bytes(offsets[place]) as usize);
+        Some(Translator { start, called, again, read_clock, ahead_ns: i64::from_le_bytes(*header.last_chunk()?) })
+    }
+
+    /// Anywhere else in it, a thread has an ID or a time in hand that a restore would outdate.
     pub fn can_go_on(&self, registers: &Registers) -> bool {
         !(self.start..self.start + TRANSLATOR_TABLE).contains(&registers.instruction())
             || (registers.instruction() == self.called && registers.interrupted_call().is_some())
     }
 
-    fn update(&self, memory: &Memory, renamed: &[(i32, i32)]) -> io::Result<()> {
+    fn update(&self, memory: &Memory, renamed: &[(i32, i32)], ahead_ns: i64) -> io::Result<()> {
+        memory.write(self.start, &arch::translator_code(ahead_ns))?;
         let table = memory.read(self.start + TRANSLATOR_TABLE, CALLS - TRANSLATOR_TABLE)?;
         let ids: Vec<i32> = table.as_chunks().0.iter().map(|id| i32::from_le_bytes(*id)).collect();
         let earlier = ids.as_chunks::<2>().0.iter().take_while(|[known, _]| *known != 0);
@@ -60,6 +74,7 @@ impl Translator {
 pub fn install(
     memory: &Memory,
     threads: &mut [Tracee],
+    state: &State,
     code: &[Range<usize>],
     renamed: &[(i32, i32)],
 ) -> io::Result<()> {
@@ -70,14 +85,44 @@ pub fn install(
     for near in if translators.is_empty() { code } else { &[] }.chunk_by(are_near) {
         let start = map_near(memory, &threads[0], &near[0])?;
         detours.extend(divert(memory, near, start)?);
-        translators.push(Translator { start, called: 0, again: 0 });
+        translators.extend(Translator::read(memory, start));
+    }
+    let jump_ns = sys::monotonic_ns() - state.stopped_ns;
+    let keeper = translators.first().filter(|first| first.ahead_ns != 0 || jump_ns < -HARMLESS_SETBACK_NS);
+    let ahead_ns = keeper.map_or(0, |keeper| keeper.ahead_ns - jump_ns);
+    if let Some(keeper) = keeper {
+        let old = (&memory.read(state.vdso.start, state.vdso.len())?[..], state.vdso.start);
+        memory.write(vdso::entry_of(old, b"clock_gettime")?, &arch::far_jump(keeper.read_clock))?;
     }
     for registers in threads.iter_mut().map(|thread| &mut thread.registers) {
-        if let Some((_, moved)) = detours.iter().find(|(old, _)| *old == registers.instruction()) {
-            *registers = registers.at(*moved, registers.result());
+        let detour = detours.iter().find(|(old, _)| *old == registers.instruction());
+        let detour =
+            detour.map(|(_, moved)| *moved).or_else(|| earlier_detour(memory, &translators, registers.instruction()));
+        if detour.is_none() || keeper.is_none() {
+            move_deadline(memory, registers, jump_ns)?;
         }
+        *registers = detour.map_or(*registers, |moved| registers.at(moved, registers.result()));
     }
-    translators.iter().try_for_each(|translator| translator.update(memory, renamed))
+    translators.iter().try_for_each(|translator| translator.update(memory, renamed, ahead_ns))
+}
+
+/// For a system call that a translator has had no need to make so far.
+fn earlier_detour(memory: &Memory, translators: &[Translator], call: usize) -> Option<usize> {
+    let moved = arch::near_jump_target(&memory.read(call - arch::NEAR_JUMP_BYTES, arch::NEAR_JUMP_BYTES).ok()?, call)?;
+    translators
+        .iter()
+        .any(|it| (it.start + CALLS..it.start + BYTES).contains(&moved))
+        .then_some(moved + arch::NEAR_JUMP_BYTES)
+}
+
+/// If the thread is about to wait for one of the monotonic clock.
+fn move_deadline(memory: &Memory, registers: &Registers, by_ns: i64) -> io::Result<()> {
+    let is_at_call = || memory.read(registers.instruction(), 2).is_ok_and(|code| code == arch::CALL_INSTRUCTION);
+    let deadline = Wait::monotonic_deadline_of(registers.result() as _, registers.arguments()).filter(|_| is_at_call());
+    let Some(deadline) = deadline else { return Ok(()) };
+    let old = memory.read(deadline, size_of::<libc::timespec>())?;
+    let time = [0, 1].map(|place| i64::from_ne_bytes(old.as_chunks().0[place]));
+    memory.write(deadline, sys::later(time, by_ns).map(i64::to_ne_bytes).as_flattened())
 }
 
 /// Writes a translator at `start`. Gives each address whose instruction has been moved there, and its new one.
@@ -97,7 +142,7 @@ fn divert(memory: &Memory, code: &[Range<usize>], start: usize) -> io::Result<Ve
     if CALLS + calls.len() > BYTES {
         return Err(io::Error::other("a child's program makes system calls in too many places"));
     }
-    memory.write(start, &arch::translator_code())?;
+    memory.write(start, &arch::translator_code(0))?;
     memory.write(start + CALLS, &calls).map(|()| sites)
 }
 
