@@ -164,7 +164,7 @@ def test_a_call_that_keeps_crashing_is_undone_unless_it_was_shown(tmp_path, chec
 
 
 @with_and_without_images
-@pytest.mark.parametrize("stop", STOPS)
+@pytest.mark.parametrize("stop", ["sleep", "get", "native"])
 def test_a_stuck_call_that_is_cancelled_and_killed_keeps_what_others_have_seen(checkpoint, stop):
     @remote(num_cpus=0, checkpoint=checkpoint)
     class Account:

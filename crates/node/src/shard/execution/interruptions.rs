@@ -10,7 +10,7 @@ use super::attempt::Attempt;
 use super::executor::Executor;
 use super::unwinding;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::{Ledger, Mark};
 
 /// How long an actor whose last handle has gone may take over its hooks, and then its worker over its exit.
 pub(crate) const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,7 +23,7 @@ const COMEBACK_PATIENCE: Duration = Duration::from_secs(30);
 /// Its last output has often taken what a `try` just after it gives back. So it is let go on for a moment...
 const GRACE: Duration = Duration::from_secs(1);
 /// ...and for longer if it may still be waiting for the answer to that.
-const BLOCKED_GRACE: Duration = Duration::from_secs(3);
+const BLOCKED_GRACE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Interruptions {
@@ -83,21 +83,29 @@ struct Comeback {
     /// It is waited for no longer than this.
     until: Time,
     caught_up_at: Option<Time>,
+    free_since: Option<Time>,
 }
 
 impl Comeback {
     fn new(now: Time, worker: Option<SessionId>) -> Self {
-        Comeback { worker, until: now + COMEBACK_PATIENCE, caught_up_at: None }
+        Comeback { worker, until: now + COMEBACK_PATIENCE, caught_up_at: None, free_since: None }
     }
 
     /// When to look again, unless it is time.
-    fn poll(&mut self, now: Time, job: &Job, attempt: Option<&Attempt>) -> Option<Time> {
+    fn poll(&mut self, now: Time, ledger: &Ledger, job: &Job, attempt: Option<&Attempt>) -> Option<Time> {
         if let Some(attempt) = attempt.filter(|it| self.worker != Some(it.session)) {
             *self = Comeback::new(now, Some(attempt.session));
         }
-        let back = attempt.filter(|it| !it.is_pending && !it.is_behind_history(job));
-        let grace = |it: &Attempt| if it.blocked > 0 { BLOCKED_GRACE } else { GRACE };
-        let due = back.map_or(self.until, |it| *self.caught_up_at.get_or_insert(now) + grace(it));
+        let mut due = self.until;
+        // It is told the ID of a repeated call only once the log is mirrored.
+        let is_back = |it: &&Attempt| {
+            !it.is_pending && !it.is_behind_history(job) && ledger.has_reached(Mark::Mirrored, it.began)
+        };
+        if let Some(attempt) = attempt.filter(is_back) {
+            let limit = *self.caught_up_at.get_or_insert(now) + BLOCKED_GRACE;
+            self.free_since = (attempt.blocked == 0).then(|| self.free_since.unwrap_or(now));
+            due = self.free_since.map_or(limit, |since| since.min(limit) + GRACE);
+        }
         (now < due).then_some(due.min(now + GRACE))
     }
 }
@@ -174,7 +182,7 @@ impl Interruptions {
             };
             if must_come_back && !is_told {
                 let comeback = self.comebacks.entry(*step).or_insert(Comeback::new(cx.now, None));
-                if let at @ Some(_) = comeback.poll(cx.now, job, attempt) {
+                if let at @ Some(_) = comeback.poll(cx.now, ledger, job, attempt) {
                     self.look_at = earliest([self.look_at, at]);
                     return true;
                 }
