@@ -12,7 +12,7 @@ The caller gets its error at once, but the call stays open. A new worker brings 
 - **Beside other threads a call is first left out on trial.** No new call is sent until the replay has repeated every output. If it differs, crashes, stands still for ten seconds or is about to show something new,
   its turns are struck from the log and the call is readmitted.
 - **Three workers try.** The first goes on from the last [cut](state-with-outputs.md), if there is one. The second replays the call as far as its turns go. The third stops one instruction short of its last preemption, which gets round native code that never returns.
-  Then the call is left out after all, with a warning.
+  It also cancels the tasks that the call had started. Then the call is left out after all, and the actor dies unless it agrees with all that it has shown.
 - **A cancelled step is let go on for a second** after its last output, since the `try` that gives a lease back usually begins just after the call that took it.
 - **The place is an input, and the exception is noise.** So a savepoint or a cut follows it as a rule. Without one, a later replay raises at the same line or synchronisation point, in the first round of a loop that has come as far.
 

@@ -27,4 +27,4 @@ It counted 1 for 2 in one run, and that symptom alone is now expected. In 36 run
 sleep, wait, read, compute or are stuck in native code, and coroutines, each with and without images and through a second death.
 
 **What no system can fix.** Take a call that sets a flag, which a reply shows, and an actor whose own thread ends the process a second after that flag is set. Every state that agrees with the reply dies. So the actor can live or agree, but not both.
-After three workers it lives, and its program is warned. With `on_divergence="fail"` it dies.
+After three workers the call is left out, and the actor dies if anything that it has shown then differs. With `on_divergence="warn"` it lives. That was the default at first, but it is a wrong answer where an error can be had.

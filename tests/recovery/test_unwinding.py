@@ -164,6 +164,55 @@ def test_a_call_that_keeps_crashing_is_undone_unless_it_was_shown(tmp_path, chec
 
 
 @with_and_without_images
+def test_a_call_that_was_shown_is_kept_though_a_task_of_its_own_keeps_crashing(tmp_path, checkpoint):
+    async def blow_up():
+        while not (tmp_path / "crash").exists():
+            await asyncio.sleep(0.05)
+        crash()
+
+    @remote(checkpoint=checkpoint, **NO_RETRIES)
+    class Server:
+        level = 1
+
+        async def spoil(self):
+            self.level = 2
+            await asyncio.gather(blow_up())
+
+        async def look(self):
+            return self.level
+
+    server = Server.remote()
+    spoiling, look = server.spoil.remote(), server.look.options(max_task_retries=-1)
+    assert get(look.remote()) == 2
+    (tmp_path / "crash").touch()
+    with pytest.raises(RayError):
+        get(spoiling)
+    for _ in range(2):
+        time.sleep(0.2)
+        assert get(look.remote()) == 2
+        upwell.kill(server, no_restart=False)
+
+
+def test_an_actor_that_cannot_live_with_what_it_has_shown_dies():
+    @remote(num_cpus=0)
+    class Account:
+        def pay(self, book):
+            try:
+                get(book.add.remote("paid"))
+                time.sleep(600)
+            finally:
+                crash()
+
+    account, book = Account.remote(), Book.remote()
+    paying = account.pay.remote(book)
+    until(lambda: get(book.add.remote()))
+    upwell.cancel(paying)
+    upwell.kill(account, no_restart=False)
+    with pytest.raises(upwell.exceptions.ActorDiedError, match="no worker lives through"):
+        get(account.__ray_ready__.remote())
+
+
+@with_and_without_images
 @pytest.mark.parametrize("stop", ["sleep", "get", "native"])
 def test_a_stuck_call_that_is_cancelled_and_killed_keeps_what_others_have_seen(checkpoint, stop):
     @remote(num_cpus=0, checkpoint=checkpoint)

@@ -81,15 +81,20 @@ class Halt:
         is_there = strand.point >= (self._place.point or (0, 0)) and turn_at >= self._place.turn_at
         return is_there or strand.turns.script.is_abandoned
 
+    def fix_place(self, frame: FrameType | None) -> None:
+        """For the step's own thread. It is due from here on, in this run and in any later one."""
+        if self._place is None:
+            point, turn_at = (here.strand.point, here.strand.turn_at) if here.strand else (None, 0.0)
+            self._place = _Place(self._outputs(), _lines(frame), point, turn_at)
+            was_paused = Recorder.set_paused(False)
+            record(_PLACE, (self.stops_short, *self._place))
+            Recorder.set_paused(was_paused)
+            Noise.note()
+
     def error(self, frame: FrameType | None) -> BaseException:
         """For the step's own thread, which is about to raise it."""
         strand = here.strand
-        if self._place is None and not self.has_raised:
-            point, turn_at = (strand.point, strand.turn_at) if strand else (None, 0.0)
-            was_paused = Recorder.set_paused(False)
-            record(_PLACE, (self.stops_short, self._outputs(), _lines(frame), point, turn_at))
-            Recorder.set_paused(was_paused)
-            Noise.note()
+        self.fix_place(frame)
         self.has_raised = True
         self._performer.note_cancelled(self._step)
         return sys.modules["asyncio"].CancelledError() if strand and strand.loop else KeyboardInterrupt()

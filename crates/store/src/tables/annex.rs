@@ -28,7 +28,7 @@ pub struct Annex {
     /// This task's own result may have been read so, as the argument of another.
     pub(super) is_unsure_link: bool,
     pub(super) background: Option<Box<Background>>,
-    /// The latest call that used up its retries while the actor had other threads, which may have seen what it did.
+    /// In format 35, the latest call that used up its retries while other threads may have seen what it did.
     pub(super) left_out: Option<u64>,
     /// Format 35 had none, so it is [`stored`] behind the rest.
     #[serde(skip)]

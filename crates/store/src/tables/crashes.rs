@@ -285,7 +285,7 @@ pub(super) fn charge(d: &mut Delivery, id: StepId, failure: impl FnOnce(String, 
         (Some(_), 0) => bury(d, id.job, failure.to_string()),
         (Some(_), _) => {
             job.crashes = 0;
-            if !job.has_one_thread() {
+            if !job.has_one_thread() && d.tables.format < unwinding::SINCE_FORMAT {
                 let annex = job.annex.get_or_insert_default();
                 annex.left_out = annex.left_out.max(Some(id.index));
             }

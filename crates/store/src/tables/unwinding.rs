@@ -125,9 +125,7 @@ fn make_due(d: &mut Delivery, id: StepId) {
     let job = d.tables.jobs.named(id.job);
     job.unwinding_mut(id.index).stage = Stage::Due;
     let cancel = Cancel { task: job.step_mut(id.index).spec.id, force: false, recursive: false, serial: 0 };
-    let annex = job.annex.get_or_insert_default();
-    annex.cancelled.insert(id.index, cancel);
-    annex.left_out = annex.left_out.max(Some(id.index));
+    job.annex.get_or_insert_default().cancelled.insert(id.index, cancel);
     d.effects.push(Effect::Cancelled(id));
 }
 

@@ -49,6 +49,7 @@ class Call:
         self.is_over = False
         self.coroutine: Any = None
         """That of its own task, in an async actor."""
+        self.halt: unwinding.Halt | None = None
         self._classes_named: Counter[str] = Counter()
 
     def enter(self, performer: Performer) -> None:

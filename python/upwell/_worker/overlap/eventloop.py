@@ -192,6 +192,7 @@ class Acting(Coroutine[Any, Any, Any]):
         self.coroutine = coroutine
         self._loop = loop
         self._call = call
+        self._has_been_cancelled = False
 
     def send(self, value: None) -> Any:
         return self._resume(self.coroutine.send, value)
@@ -201,6 +202,8 @@ class Acting(Coroutine[Any, Any, Any]):
 
     def _resume(self, method: Callable[[Any], Any], argument: Any) -> Any:
         loop, call = self._loop, self._call
+        if call and call.halt and self._ends_with(call, call.halt):
+            method, argument = self.coroutine.throw, asyncio.CancelledError()
         if call is None or call.is_over:
             self._call = None
             if maps.paths and not loop.strand.resume:
@@ -222,6 +225,22 @@ class Acting(Coroutine[Any, Any, Any]):
             loop.call = strand.halt = None
             call.leave(strand.turns.performer, strand.turns.background)
             strand.enter_background()
+
+    def _ends_with(self, call: Call, halt: unwinding.Halt) -> bool:
+        """The last worker that unwinds a call also cancels the tasks that it has started: one may be what crashes."""
+        strand = self._loop.strand
+        if not halt.stops_short or self._has_been_cancelled or self.coroutine is call.coroutine:
+            return False
+        if not halt.has_raised:
+            if not halt.is_due(strand):
+                return False
+            strand.leave_background()
+            call.enter(strand.turns.performer)
+            halt.fix_place(None)
+            call.leave(strand.turns.performer, strand.turns.background)
+            strand.enter_background()
+        self._has_been_cancelled = True
+        return True
 
     def close(self) -> None:
         self.coroutine.close()

@@ -147,7 +147,7 @@ class Loops(Overlap):
                 self._stage.die_of(error)
 
         def begin() -> None:
-            call.coroutine = serve()
+            call.coroutine, call.halt = serve(), unwinding.halts.get(call.id)
             self._tasks[call.id] = loop.begin(call.coroutine, call)
             self._tasks[call.id].add_done_callback(check)
 

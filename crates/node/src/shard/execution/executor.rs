@@ -243,6 +243,7 @@ impl Executor {
     /// Returns false if the job must go on waiting for a worker.
     fn staff(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, id: TaskId) -> bool {
         cuts::drop_if_behind(cx, ledger, id);
+        unwinding::end_if_hopeless(cx, ledger, id);
         // What a job read before it moved stayed behind. Asked for one by one, each would cost a replay two letters.
         let held = ledger.tables().job(id).into_iter().flat_map(Job::held_by_steps);
         let left_behind: Vec<_> = held.take(MAX_FETCHED_AHEAD).collect();

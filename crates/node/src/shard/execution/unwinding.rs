@@ -3,8 +3,8 @@
 //! See [`upwell_store::tables::Unwinding`].
 
 use upwell_protocol::session::{Reply, Unwind, Warning};
-use upwell_protocol::{Duration, Failure, ObjectId, TaskId, Time};
-use upwell_store::tables::{Job, MAX_UNWINDINGS, Record, Step, StepId};
+use upwell_protocol::{Duration, Failure, ObjectId, OnDivergence, TaskId, Time};
+use upwell_store::tables::{Job, MAX_UNWINDINGS, Record, Step, StepId, Unwinding};
 
 use super::actor::Host;
 use super::cuts;
@@ -13,6 +13,7 @@ use crate::Output;
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
+const DEADLY: &str = "has failed, and no worker lives through what it had done by then";
 /// A replay that makes no output for this long may be waiting for something that the call on trial had done.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(10);
 /// Only the end of a step has a trial looked at, and the last thing that it repeats may be a submission.
@@ -75,13 +76,24 @@ pub(super) fn count_worker(cx: &mut Context, ledger: &mut Ledger, actor: TaskId)
         if let Some(job) = ledger.tables().job(actor).filter(|job| !job.is_open(index))
             && let Some(step) = job.step(index)
         {
-            let (class, method) = (&job.spec().label, &step.spec.label);
-            let text = format!(
-                "{class}.{method} has failed, and no worker lives through what it had done by then. So the actor goes \
-                 on without that, although others have seen it."
-            );
+            let class = &job.spec().label;
+            let text = format!("{class}.{} {DEADLY}. So the actor is recovered without that.", step.spec.label);
             ledger.commit(cx, Record::Warn(step.spec.driver, Warning { key: format!("left-out:{class}"), text }));
         }
+    }
+}
+
+/// Ends an actor that is about to lose a call whose own outputs bind it. Whether other calls' do, its replay will show.
+pub(super) fn end_if_hopeless(cx: &mut Context, ledger: &mut Ledger, id: TaskId) {
+    let Some(job) = ledger.tables().job(id) else { return };
+    let is_hopeless = |it: &Unwinding| it.workers >= MAX_UNWINDINGS && (it.was_cancelled || !it.dropped.is_empty());
+    let index = job.calls_to_unwind().find(|index| job.unwinding(*index).is_some_and(is_hopeless));
+    if let Some((step, actor)) = index.and_then(|index| job.step(index)).zip(job.actor.as_ref())
+        && job.demand().on_divergence != Some(OnDivergence::GoOn)
+    {
+        let cure = "Others have seen that. Give the class on_divergence=\"warn\" to go on without it.";
+        let failure = actor.died(format!("its call {} {DEADLY}. {cure}", step.spec.label));
+        ledger.commit(cx, Record::Fail { job: id, failure });
     }
 }
 
