@@ -1,5 +1,6 @@
 //! Everything that can be done to a cluster.
 
+use upwell_node::MemoryPressure;
 use upwell_protocol::{DiskSpace, Duration};
 
 use crate::cluster::{Congestion, Cut, Damage, Noise, Sickness};
@@ -40,6 +41,8 @@ pub enum Fault {
     },
     /// The node is told that its disk has this much room, until it is told otherwise. Its writes go on succeeding.
     MeasureDisk(HostId, DiskSpace),
+    /// The node is told so of its memory.
+    PressMemory(HostId, MemoryPressure, Duration),
     StallDisk(HostId, Duration),
     /// The same, for so long that the runtime has the node fall silent until it is over.
     HangDisk(HostId, Duration),

@@ -46,7 +46,7 @@ struct Options {
     /// Let most workers send a cut with each batch of their outputs.
     #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory", "run_ahead", "outage"])]
     cuts: bool,
-    /// Make disks and links slow, among the usual faults.
+    /// Make disks and links slow, and memory short, among the usual faults.
     #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory", "run_ahead", "outage", "cuts"])]
     sick: bool,
 }

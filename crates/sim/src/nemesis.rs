@@ -3,7 +3,7 @@
 //! The edge is this: a fault that destroys data strikes one machine, and only when every shard has all its copies.
 
 use enum_map::Enum;
-use upwell_node::Applying;
+use upwell_node::{Applying, MemoryPressure};
 use upwell_protocol::{Durability, Duration, NodeId, ShardId, View};
 use upwell_store::tables::Record;
 
@@ -59,6 +59,7 @@ enum Kind {
     SlowDisk,
     SlowLink,
     LossyLink,
+    PressMemory,
 }
 
 pub struct Nemesis {
@@ -80,7 +81,7 @@ impl Kind {
         match self {
             CrashWorkers | StallDisk | BreakSession | CutOffDriver | KillDriver | ResetConnections => true,
             // These have runs of their own.
-            Panic | PowerOffSeveral | SlowDisk | SlowLink | LossyLink => false,
+            Panic | PowerOffSeveral | SlowDisk | SlowLink | LossyLink | PressMemory => false,
             KillSeveral | PowerOffEverything | FailDisk | FillDisk => is_on_disk,
             DamageDisk | DestroyMachine => has_copies,
             WipeLonePrimary => is_on_disk && has_copies,
@@ -129,11 +130,11 @@ impl Nemesis {
         nemesis
     }
 
-    /// Half of the faults make a machine slow, or now and then all of them, for long enough that its copies move.
+    /// Half of the faults leave a machine short of memory, or make it slow for long enough that its copies move.
     pub fn draw_sickness(setup: &Setup) -> Self {
         let mut nemesis = if setup.seed.is_multiple_of(2) { Nemesis::draw_dense(setup) } else { Nemesis::draw(setup) };
         for _ in 0..nemesis.kinds.len() {
-            nemesis.kinds.push(nemesis.rng.pick(&[Kind::SlowDisk, Kind::SlowLink, Kind::LossyLink]));
+            nemesis.kinds.push(nemesis.rng.pick(&[Kind::SlowDisk, Kind::SlowLink, Kind::LossyLink, Kind::PressMemory]));
         }
         nemesis.keeps_all_saving = true;
         nemesis
@@ -284,6 +285,9 @@ impl Nemesis {
             }
             Kind::FailDisk => Fault::FailDisk(host),
             Kind::FillDisk => Fault::FillDisk { host, room_bytes: self.rng.pick(&[0, 300, 5_000]), span },
+            Kind::PressMemory => {
+                Fault::PressMemory(host, self.rng.pick(&[MemoryPressure::Swapping, MemoryPressure::Exhausted]), span)
+            }
             Kind::StallDisk => Fault::StallDisk(host, span),
             Kind::Freeze => Fault::Freeze(if self.rng.percent(70) { vec![host] } else { side }, span),
             Kind::JumpClock => Fault::JumpClock(host, span / 2),

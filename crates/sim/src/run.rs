@@ -43,9 +43,11 @@ pub fn run_in_memory(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against(Nemesis::draw_blackouts, setup, trace.into())
 }
 
-/// The same, with slow disks, and slow and lossy links.
+/// The same, with slow disks, slow and lossy links, and too little memory.
 pub fn run_sick(seed: u64, trace: impl Into<Trace>) -> Report {
-    run_against(Nemesis::draw_sickness, Setup::draw(seed), trace.into())
+    let mut setup = Setup::draw(seed);
+    setup.limits.backlog = 2;
+    run_against(Nemesis::draw_sickness, setup, trace.into())
 }
 
 /// The same, and most programs run ahead of the log. Each kind of run above has its turn.

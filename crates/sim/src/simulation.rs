@@ -277,6 +277,7 @@ impl Simulation {
                     process.writer.stall(lasting(span));
                 }
             }
+            Fault::PressMemory(host, pressure, span) => self.hosts[host].press_memory(pressure, lasting(span), cx),
             Fault::HangDisk(host, span) => self.hosts[host].hang_disk(lasting(span), cx),
             Fault::RotBlobs(host) => self.hosts[host].rot_blobs(cx),
             Fault::BackUpDisks => self.hosts.iter_mut().for_each(Host::back_up_disk),

@@ -20,6 +20,7 @@ pub enum HostEvent {
     Command(Command),
     Terminate,
     Measured(DiskSpace),
+    MemoryPressure(upwell_node::MemoryPressure),
     Synced(Volume, u64),
     Replay(Box<Replay>),
     BlobMirrored(BlobId, u64),

@@ -1,7 +1,7 @@
 //! A node across all of its lives: what is still there when the process is not.
 
 use bytes::Bytes;
-use upwell_node::{Config, Limits};
+use upwell_node::{Config, Limits, MemoryPressure};
 use upwell_protocol::{
     CallerId, Charter, Command, Counts, DiskSpace, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
     SPOT_LABEL, Status, Time, Volume,
@@ -222,6 +222,13 @@ impl Host {
     pub fn measure_disk(&mut self, space: DiskSpace, cx: &mut Context) {
         if let Some(process) = &self.process {
             self.handle(process.life, HostEvent::Measured(space), cx);
+        }
+    }
+
+    pub fn press_memory(&mut self, pressure: MemoryPressure, until: Time, cx: &mut Context) {
+        if let Some(process) = &self.process {
+            cx.agenda.add(until, Event::Host(process.life, HostEvent::MemoryPressure(MemoryPressure::None)));
+            self.handle(process.life, HostEvent::MemoryPressure(pressure), cx);
         }
     }
 
