@@ -13,6 +13,10 @@ _RUN = secrets.token_hex(4)
 _numbers = itertools.count()
 
 
+def has(controller: str) -> bool:
+    return Path("/sys/fs/cgroup", controller).is_dir()
+
+
 @contextlib.contextmanager
 def cgroup(controller: str) -> Iterator[Path]:
     """A new one, below this process's own, whose limits therefore still hold. Its members end with it."""

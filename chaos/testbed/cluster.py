@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 
 from chaos import record
+from chaos.testbed import cgroups
 from chaos.testbed.disk import Disk
 from chaos.testbed.network import Host, Network
 
@@ -49,6 +50,7 @@ class Node:
         self.disk = Disk(SCRATCH / self.name)
         # A node may stop when its disk fails or it is asked to, but for no other reason.
         self.may_stop = False
+        self.cgroups: list[Path] = []
         self._cpus, self._log, self._notes = cpus, folder / f"{self.name}.log", notes
         self._process: subprocess.Popen | None = None
 
@@ -61,7 +63,7 @@ class Node:
         place = ["--id", self.id, "--machine", self.machine, "--listen", f"{self.host.ip}:{PORT}"]
         size = ["--cpus", self._cpus, "--store-bytes", STORE_BYTES, "--resources", RESOURCES]
         command = [*UPWELL, "node", "--dir", self.disk.folder, "--key-file", KEY_FILE, *place, *size, *flags]
-        self._process = _spawn(self.host.command(*command), self._log)
+        self._process = _spawn(cgroups.inside(self.cgroups, self.host.command(*command)), self._log)
         self._notes.note("started", node=self.name)
 
     def running(self) -> bool:

@@ -6,6 +6,8 @@ import os
 import random
 import shutil
 import struct
+import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,10 +17,12 @@ SIZE_BYTES = 3 << 30
 # From the kernel's ext4.h. The file system stops at once, without writing its data or its journal.
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+# From its fs.h.
+FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 
 
 class Disk:
-    """Only `fail`, `throttled`, `fill`, `unfill` and `remember` may be used while its node runs."""
+    """Only `fail`, `throttled`, `stalling`, `fill`, `unfill` and `remember` may be used while its node runs."""
 
     def __init__(self, place: Path) -> None:
         self._image, self._mount, self._old = place / "image", place / "mount", place / "old"
@@ -48,6 +52,25 @@ class Disk:
             yield
         finally:
             limit.write_text(f"{os.major(device)}:{os.minor(device)} 0")
+
+    @contextlib.contextmanager
+    def stalling(self, stall_s: float) -> Iterator[None]:
+        """It takes no writes for so long at a time, with only a moment between."""
+        root, over = os.open(self._mount, os.O_RDONLY), threading.Event()
+
+        def stall() -> None:
+            while not over.wait(0.005):
+                fcntl.ioctl(root, FIFREEZE)
+                time.sleep(stall_s)
+                fcntl.ioctl(root, FITHAW)
+
+        (thread := threading.Thread(target=stall)).start()
+        try:
+            yield
+        finally:
+            over.set()
+            thread.join()
+            os.close(root)
 
     def remount(self) -> None:
         sh("umount", self._mount)

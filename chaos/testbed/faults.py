@@ -8,7 +8,7 @@ import time
 import psutil
 
 from chaos import record
-from chaos.testbed import diagnosis
+from chaos.testbed import cgroups, diagnosis
 from chaos.testbed.cluster import Cluster, Node, send
 
 # How long a node may take to leave after SIGTERM.
@@ -19,6 +19,8 @@ CUE_LIMIT_S = 2
 BROKEN_LINK_S, BYPASS_LIMIT_S = 4, 60
 # Queues fill for this long before any other fault strikes.
 CONGESTION_S = 4
+# And a sick node is so for this long, which is about when its copies begin to move.
+SICKNESS_S = 3
 
 
 class Faults:
@@ -33,14 +35,15 @@ class Faults:
             *(self.kill_everything, self.terminate_node, self.kill_driver, self.freeze_node, self.freeze_leader),
             *(self.freeze_driver, self.minority_partition, self.one_way_partition, self.partial_partition),
             *(self.flapping_partition, self.packet_loss, self.connection_resets, self.slow_link),
-            *(self.congestion, self.kill_on_cue),
+            *(self.congestion, self.kill_on_cue, self.distant_node, self.lossy_link),
+            *[self.small_memory] * cgroups.has("memory"),
         ]
 
     def touching_disks(self) -> list:
         """One at a time, and only once every shard has all its copies, so that no last copy is destroyed."""
         return [
             *(self.empty_disk, self.old_disk, self.torn_tails, self.flipped_bits, self.full_disk, self.failing_disk),
-            *(self.power_loss, self.power_loss_everywhere),
+            *(self.power_loss, self.power_loss_everywhere, self.slow_disk),
         ]
 
     def needing_calm(self) -> list:
@@ -207,12 +210,40 @@ class Faults:
         with self.network.throttled(node.host, mbit_s=self.random.choice([1, 10])):
             yield [node]
 
+    def distant_node(self):
+        node, round_trip_ms = self._leader_or_any_node(), self.random.choice([40, 400])
+        with self.network.delay_line(node.host) as set_delay:
+            set_delay(round_trip_ms)
+            time.sleep(SICKNESS_S)
+            yield {node.name: f"{round_trip_ms} ms"}
+
+    def lossy_link(self):
+        node, percent = self._leader_or_any_node(), self.random.choice([2, 10, 30])
+        with self.network.lossy(node.host, percent):
+            time.sleep(SICKNESS_S)
+            yield {node.name: f"{percent}%"}
+
     def congestion(self):
         """Every link is far too narrow for the clients' large values, and its queue may be seconds long."""
         mbit_s, queue_ms = self.random.choice([5, 30]), self.random.choice([50, 500, 1500])
         with self.network.congested(self.network.hosts, mbit_s, queue_ms):
             time.sleep(CONGESTION_S)
             yield f"{mbit_s} Mbit/s, with {queue_ms} ms of queue"
+
+    def small_memory(self):
+        """A node starts again with little. The kernel may kill its workers, but the node must live."""
+        node, megabytes, since = self._any_node(), self.random.choice([400, 800]), time.time()
+        with cgroups.cgroup("memory") as cgroup:
+            (cgroup / "memory.limit_in_bytes").write_text(str(megabytes << 20))
+            self.cluster.kill([node])
+            node.cgroups.append(cgroup)
+            self.cluster.start([node])
+            time.sleep(2 * SICKNESS_S)
+            yield {node.name: f"{megabytes} MB"}
+            self.cluster.kill([node])
+            node.cgroups.remove(cgroup)
+        self.cluster.notes.note("killed-workers", since=since)
+        self.cluster.start([node])
 
     def empty_disk(self):
         yield from self._damaged(self._machine_of(self._any_node()), lambda disk: disk.erase())
@@ -255,6 +286,12 @@ class Faults:
         node.may_stop = False
         self.cluster.start([node])
 
+    def slow_disk(self):
+        node, stall_s = self._leader_or_any_node(), self.random.choice([0.05, 0.4])
+        with node.disk.stalling(stall_s):
+            time.sleep(SICKNESS_S)
+            yield {node.name: f"{stall_s} s"}
+
     def power_loss(self):
         yield from self._powerless(self._machine_of(self._any_node()))
 
@@ -295,6 +332,9 @@ class Faults:
     def _any_node(self) -> Node:
         return self.random.choice(self.cluster.nodes)
 
+    def _leader_or_any_node(self) -> Node:
+        return self._with_role("leader") if self.random.random() < 0.5 else self._any_node()
+
     def _machine_of(self, node: Node) -> list[Node]:
         return [other for other in self.cluster.nodes if other.machine == node.machine]
 
@@ -312,7 +352,7 @@ class Faults:
 
     def _minority(self) -> list:
         """One or two machines, often with the leader."""
-        first = self._with_role("leader") if self.random.random() < 0.5 else self._any_node()
+        first = self._leader_or_any_node()
         nodes = self._machine_of(first) + self._machine_of(self.random.choice([first, self._any_node()]))
         return sorted({node.host for node in nodes})
 

@@ -86,7 +86,7 @@ class Network:
     @contextlib.contextmanager
     def delay_line(self, host: Host) -> Iterator[Callable[[float], None]]:
         """Passes the host's frames through a process. The function sets what that adds to a round trip, in ms."""
-        near, far, side = (f"{end}{next(self._tables)}" for end in ("near", "far", "side"))
+        near, far, side = (f"{end}{next(self._tables)}" for end in ("tap", "tap", "side"))
         command = [sys.executable, "-m", "chaos.testbed.delay", near, far]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as line:
             line.stdout.readline()
