@@ -21,7 +21,7 @@ or a refused connection. The leader pings the suspect, and declares it dead afte
 | A silent one | 1.5 s, or 1.9 s if it led |
 | 43 of 300 nodes go silent together | 4 views |
 
-[crowds](crowds.md) has the figures for 2,000 nodes.
+[crowds](crowds.md) has the figures for 2,000 nodes, and [sick machines](sick-machines.md) what is done about a backup that is slow, or not yet known to be dead.
 
 ## A leader that starts again at once
 

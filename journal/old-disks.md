@@ -35,6 +35,25 @@ process that is still running. One such process in the majority is therefore eno
 The originals have the same disks and memory in both, and hear the same. To go on in the first is to lose saved work in the second, so we wait in both. That is a choice, and it has a price: the check of the promises
 fails B9 at its fault `one_stays_down_after_blackout`, which is the first run, whenever the absent node is a voter.
 
+**A rule that is safe, and keeps B9 too?** There is none. Suppose that an engine, with no operator and no clock in its safety, does both of these, for three or more machines:
+
+- (a) If all machines but one reboot and come back with their disks, while the last runs on, it goes on. That is D3.
+- (b) If every node is killed, and all but one are started again on machines that stayed up, it goes on. That is B9.
+
+Call the last machine Z, and the others M. Kill the nodes of M at a time t. Copy their disks, block for block, to new machines M', which take their names and addresses while M are unplugged from the network.
+To M' and Z that is the run of (a), bit for bit, so they go on, and confirm a write. Stop them, plug M in again, and start its nodes. Nothing has reached a disk or the memory of M since t.
+So to M that is the run of (b) in which Z was killed at t and they were started at this same moment. They go on, and answer without the write.
+
+Nothing that a machine can know by not having rebooted helps, since all of it is the same in both runs: watermarks, a boot ID, a process that was left to watch, the inodes of the folder. Nor do the nodes without a seat, which can be among M.
+Each way out gives up a premise:
+
+| Way out | What it gives up |
+|---|---|
+| Watermarks expire after T, and a recovery without them waits for T | Safety then rests on clocks. Every power cut costs T, and (b) still fails for a restart that comes later than T |
+| A majority that has rebooted waits for an operator's word that no folder was left behind | (a), and so every recovery from a power cut |
+| The same, but only if the machine's identity has changed | Nothing, if identities can be trusted. Cloned machines and containers share theirs, or change them at each start. And the write is still lost if the word was wrong, which is S24 |
+| Slurm or Kubernetes says that the nodes ran nowhere else | Nothing, where there is such a witness. It is not built |
+
 **Go on if four of five are sure.** A fork would then take four folders left behind, and we already go on from two backups that agree. It is one more clause in `Turnout::is_quorum`, with which the coordinator's tests
 passed, the one for nine killed nodes in its old form. It would spare every cluster of five or more that wait. It was not kept, since it leaves S24 open at that size.
 
