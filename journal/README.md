@@ -23,7 +23,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [running ahead of it](running-ahead.md) ·
 [large tables](large-tables.md) · [damaged blobs](damaged-blobs.md) · [shared memory](shared-memory-lifetimes.md)
 
-**Membership.** [Councils of voters](councils.md) · [old disks](old-disks.md) · [failure detection](failure-detection.md) · [where copies go](copysets.md) ·
+**Membership.** [Councils of voters](councils.md) · [old disks](old-disks.md) · [failure detection](failure-detection.md) · [sick machines](sick-machines.md) · [where copies go](copysets.md) ·
 [broken links](broken-links.md) · [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
 
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
