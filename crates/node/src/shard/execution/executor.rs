@@ -11,6 +11,7 @@ use super::actor::Host;
 use super::attempt::Attempt;
 use super::blame::{Blame, Testimony};
 use super::checkpoints::{Drafts, Effort, Pacer, References, fallbacks};
+use super::crowd::Crowd;
 use super::divergence::Replay;
 use super::interruptions::FAREWELL_TIMEOUT;
 use super::lateness::{self, Lateness};
@@ -46,6 +47,7 @@ pub(crate) struct Executor {
     /// The tasks that have been made dormant and have not run since, with what each has printed.
     dormant: Map<TaskId, Lines>,
     checkpoints: Pacer,
+    crowd: Crowd,
     pub drafts: Drafts,
     pub references: References,
     /// The workers that are loading a task's savepoint.
@@ -83,6 +85,7 @@ impl Executor {
             running: Map::default(),
             dormant: Map::default(),
             checkpoints: Pacer::default(),
+            crowd: Crowd::default(),
             drafts: Drafts::default(),
             references: References::default(),
             restoring: Map::default(),
@@ -289,7 +292,8 @@ impl Executor {
         };
         let must_be_cold = self.findings.contains_key(&id) || self.dormant.contains_key(&id);
         let Some((session, is_warm)) = self.staffing.claim_for_task(id, tenant, must_be_cold) else { return false };
-        if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
+        let is_redone = self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position);
+        if is_redone || self.crowd.is_here(cx, || self.hosts.values().filter_map(|host| host.running()).count()) {
             cx.outbox.push(Output::Favour(session));
         }
         carriers::tell_of_all(cx, ledger, session, &left_behind);

@@ -7,6 +7,7 @@ mod bundle;
 pub(crate) mod captures;
 pub(crate) mod carriers;
 mod checkpoints;
+mod crowd;
 pub(crate) mod cuts;
 mod divergence;
 mod executor;
