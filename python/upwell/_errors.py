@@ -19,6 +19,7 @@ if TYPE_CHECKING:
 _OUR_FILES = os.path.dirname(__file__) + os.sep
 
 CONSTRUCTOR_RAISED = "its constructor raised an error. The actor died because of an error raised in its creation task"
+_OUT_OF_MEMORY = "out of memory at "
 
 # What befell another task, and becomes the cause of a `RayTaskError`. The engine must see other failures passed on.
 _MISHAPS = {"Aborted", "ActorDied", "ActorRestarted", "CallCrashed", "WorkerCrashed"}
@@ -67,6 +68,8 @@ def _exception_of_failure(failure: Failure) -> RayError:
         return RayTaskError("cancel", f"TaskCancelledError: {cause}", cause).as_instanceof_cause()
     if failure.kind == "Aborted":
         return exceptions.TaskAbortedError(error_message=failure.message)
+    if failure.kind == "WorkerCrashed" and _OUT_OF_MEMORY in failure.message:
+        return exceptions.OutOfMemoryError(failure.message)
     error = _FAILURES.get(failure.kind, RayError)(failure.message)
     if isinstance(error, exceptions.RayActorError):
         error.actor_init_failed = CONSTRUCTOR_RAISED in failure.message

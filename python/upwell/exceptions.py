@@ -262,8 +262,8 @@ class LocalRayletDiedError(RayError):
     """Never raised, because a driver moves to another node."""
 
 
-class OutOfMemoryError(RayError):
-    """Never raised: a worker that the kernel kills has crashed like any other."""
+class OutOfMemoryError(WorkerCrashedError):
+    """The task kept being killed for the memory that it took, though no other task took much beside it."""
 
 
 class ObjectStoreFullError(RayError):

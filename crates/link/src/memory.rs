@@ -29,6 +29,13 @@ pub fn usage() -> Option<Usage> {
     usages(Path::new("/")).min_by_key(|usage| usage.free_bytes())
 }
 
+/// How many processes of this one's group the kernel has killed for lack of memory, or else of its machine.
+pub fn kills() -> Option<u64> {
+    let groups = groups(Path::new("/"), "memory").into_iter();
+    let files = groups.flat_map(|group| ["memory.events", "memory.oom_control"].map(|name| group.join(name)));
+    files.chain(["/proc/vmstat".into()]).find_map(|file| field(&fs::read_to_string(file).ok()?, "oom_kill"))
+}
+
 /// It counts threads too.
 pub fn process_limit() -> Option<u64> {
     groups(Path::new("/"), "pids").into_iter().filter_map(|group| number(&group.join("pids.max"))).min()

@@ -86,6 +86,8 @@ pub enum Input {
         session: SessionId,
         for_good: bool,
     },
+    /// Comes before the news of that worker's death.
+    KilledForMemory(SessionId, MemoryKill),
     /// As [`Input::Closed`] for good, with what is known of how it came about.
     WorkerDied {
         session: SessionId,
@@ -190,6 +192,15 @@ pub struct LastResult {
     pub finish: Finish,
     /// Otherwise it has crashed, and this counts only if the step is not to be tried again.
     pub has_exited: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct MemoryKill {
+    pub peak_bytes: u64,
+    /// The kernel has counted it. Otherwise all that is known is that the worker was large, and was killed.
+    pub is_certain: bool,
+    /// The other workers that take much, if it is certain.
+    pub rivals: Vec<SessionId>,
 }
 
 /// What the node's memory means for those who add to a backlog that is longer than [`Limits::backlog`].

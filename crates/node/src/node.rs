@@ -180,6 +180,7 @@ impl Node {
                     cx.notify(driver, notice);
                 }
             }
+            Input::KilledForMemory(worker, kill) => self.shards.note_memory_kill(now, &mut self.commons, worker, kill),
             Input::WorkerDied { session, is_own_doing, left_replies_unread, last_result } => {
                 self.shards.testify(now, &mut self.commons, session, is_own_doing, left_replies_unread);
                 if !last_result.is_some_and(|it| self.shards.take_last_result(now, &mut self.commons, session, *it)) {

@@ -292,6 +292,14 @@ impl Shards {
         }
     }
 
+    pub fn note_memory_kill(&mut self, now: Time, commons: &mut Commons, worker: SessionId, kill: crate::MemoryKill) {
+        if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&worker) {
+            self.with(now, commons, id, |shard, _| {
+                shard.reception().desk.executor.memory_kills.reports.insert(worker, kill);
+            });
+        }
+    }
+
     /// Returns whether it counts. The shard then closes the session itself.
     pub fn take_last_result(&mut self, now: Time, commons: &mut Commons, worker: SessionId, last: LastResult) -> bool {
         let mut counts = false;

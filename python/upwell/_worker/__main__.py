@@ -31,7 +31,7 @@ _SIGNAL_CHECK_S = 2.0
 """A signal that comes just before a wait begins is not handled until that ends."""
 _REPORT = struct.Struct("<iii")
 """A worker's PID, the descriptor whose pipe is enclosed or else `_ENDED`, and its wait status."""
-_ENDED = 0
+_ENDED, _PEAK = 0, -1
 _NOT_FORKED = -1
 """In place of `_ENDED`, with no PID and the error's number."""
 
@@ -100,13 +100,14 @@ def _report_ends(control: int) -> None:
     """What a worker has started is ended first, since the node then lets its work run again."""
     endings = []
     with contextlib.suppress(ChildProcessError):
-        while (ending := os.waitpid(-1, os.WNOHANG))[0]:
+        while (ending := os.wait4(-1, os.WNOHANG))[0]:
             endings.append(ending)
     if endings:
         _native.Leftovers.sweep()
-    for pid, status in endings:
+    for pid, status, usage in endings:
+        peak = _REPORT.pack(pid, _PEAK, min(usage.ru_maxrss, 2**31 - 1))
         with contextlib.suppress(OSError):  # It has no node.
-            os.write(control, _REPORT.pack(pid, _ENDED, status))
+            os.write(control, peak + _REPORT.pack(pid, _ENDED, status))
 
 
 def _hand_over_output(control: int) -> None:

@@ -1,5 +1,4 @@
-# Bug M13: open.
-# Symptom: "after a minute it is at call"
+# Bug M13: fixed.
 # It takes a minute or so.
 """A simulator leaks, and is killed whenever it passes 300 MB, as the kernel would at a memory limit. It has Ray's
 usual cure, `max_restarts=-1, max_task_retries=-1`, and there it starts afresh and the run finishes. Here each

@@ -1,5 +1,4 @@
-# Bug M6: open.
-# Symptom: "got 'no answer in 5 s'"
+# Bug M6: fixed.
 # It needs cgroup v1.
 """A task is given 800 MB of arguments, in 40 values, on a machine of 600 MB. The kernel kills its worker before the
 task has begun, which uses no retry, so another is started and killed, without end. The control gives it five
@@ -23,7 +22,7 @@ def main():
     wait_until(lambda: ray.wait([ref], timeout=0)[0] or machine.kills() >= 20, 150)
     is_over = bool(ray.wait([ref], timeout=1)[0])
     print(f"got {attempt(lambda: ray.get(ref), 5)!r} after {machine.kills()} kills, expected the sum or an error")
-    return not is_over
+    return not is_over or answer(ref) not in (sum(range(VALUES)), "OutOfMemoryError")
 
 
 run(main)

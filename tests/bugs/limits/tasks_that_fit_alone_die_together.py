@@ -1,5 +1,4 @@
-# Bug M8: open.
-# Symptom: "got ['WorkerCrashedError'"
+# Bug M8: fixed.
 # It needs cgroup v1.
 """Eight episodes each need 500 MB, on four cores with 1,400 MB. The kernel kills one, it is started again at once
 beside the same neighbours, and so on until its retries are gone. Each fits alone, and two fit together, so all

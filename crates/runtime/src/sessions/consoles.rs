@@ -25,6 +25,14 @@ const READ_BYTES: usize = 64 << 10;
 const STDOUT: i32 = 1;
 /// In place of a descriptor's number, in a report from the template.
 const ENDED: i32 = 0;
+/// The same, for the one that comes just before, with the most KiB that the worker had in place of its status.
+const PEAK: i32 = -1;
+
+pub struct End {
+    pub pid: u32,
+    pub status: ExitStatus,
+    pub peak_bytes: u64,
+}
 /// The same, with no PID and with the number of an error.
 const NOT_FORKED: i32 = -1;
 
@@ -85,21 +93,24 @@ impl Consoles {
     }
 
     /// Returns how each worker that has ended did so.
-    pub fn read_reports(&mut self, inbox: &mut Inbox) -> Vec<(u32, ExitStatus)> {
-        let (mut report, mut ends) = ([0; 12], Vec::new());
+    pub fn read_reports(&mut self, inbox: &mut Inbox) -> Vec<End> {
+        let (mut report, mut ends, mut peak_bytes) = ([0; 12], Vec::new(), 0);
         while let Some(Ok((12, pipe))) =
             self.reports.as_ref().map(|it| unix::receive(it, &mut report, RecvFlags::DONTWAIT))
         {
             let [pid, descriptor, status] =
                 [0, 4, 8].map(|at| i32::from_le_bytes([0, 1, 2, 3].map(|it| report[at + it])));
             match pipe.flatten() {
-                _ if descriptor == ENDED => ends.push((pid as u32, ExitStatus::from_raw(status))),
+                _ if descriptor == PEAK => peak_bytes = (status as u64) << 10,
+                _ if descriptor == ENDED => {
+                    ends.push(End { pid: pid as u32, status: ExitStatus::from_raw(status), peak_bytes })
+                }
                 _ if descriptor == NOT_FORKED => inbox.push(Input::NoWorkers(why_not_forked(status))),
                 Some(end) => self.add(Pipe { pid: pid as u32, descriptor, end, line: Vec::new(), job: None }),
                 None => warn!("the output of worker {pid} is lost, since this node has too many open files"),
             }
         }
-        ends.iter().for_each(|(pid, status)| self.handle_end(*pid, *status, inbox));
+        ends.iter().for_each(|end| self.handle_end(end.pid, end.status, inbox));
         ends
     }
 

@@ -7,6 +7,7 @@ mod deaths;
 mod descriptors;
 mod favours;
 mod holdings;
+mod memory_kills;
 mod outbox;
 mod session;
 mod template;
@@ -21,6 +22,7 @@ use consoles::Consoles;
 use deaths::{Death, Deaths};
 use favours::Favours;
 use holdings::{Fault, Holdings};
+use memory_kills::KillCounter;
 use mio::{Registry, Token, event::Event};
 use outbox::{Outbox, Progress};
 use rustix::net::Shutdown;
@@ -58,6 +60,7 @@ pub struct Sessions {
     /// is kept until the process ends.
     departed: Map<SessionId, (Process, Holdings)>,
     deaths: Deaths,
+    kills: KillCounter,
     favours: Favours,
     pub template: Template,
     pub consoles: Consoles,
@@ -81,6 +84,7 @@ impl Sessions {
             stranded,
             departed,
             deaths,
+            kills: KillCounter::default(),
             favours,
             template,
             consoles: Consoles::new(node, registry)?,
@@ -129,12 +133,17 @@ impl Sessions {
     }
 
     pub fn read_reports(&mut self, blobs: &Blobs, inbox: &mut Inbox) {
-        for (pid, status) in self.consoles.read_reports(inbox) {
-            if let Some(death) = self.deaths.take(pid) {
-                death.report(Some(status), blobs, inbox);
-            } else {
-                let number = self.lines.iter().find(|(_, line)| line.state.pid == pid).map(|(number, _)| number);
-                number.and_then(|it| self.lines.get(it)).into_iter().for_each(|it| it.state.status = Some(status));
+        for end in self.consoles.read_reports(inbox) {
+            let workers =
+                self.lines.iter().filter_map(|(number, it)| Some((SessionId(number), it.state.worker_pid()?)));
+            let (kill, death) = (self.kills.judge(&end, workers), self.deaths.take(end.pid));
+            let open =
+                || self.lines.iter().find(|(_, it)| it.state.pid == end.pid).map(|(number, _)| SessionId(number));
+            let Some(session) = death.as_ref().map(|death| death.session).or_else(open) else { continue };
+            kill.into_iter().for_each(|kill| inbox.push(Input::KilledForMemory(session, kill)));
+            match death {
+                Some(death) => death.report(Some(end.status), blobs, inbox),
+                None => self.lines.get(session.0).into_iter().for_each(|it| it.state.status = Some(end.status)),
             }
         }
     }
@@ -362,6 +371,7 @@ impl Sessions {
             }
         }
         self.deaths.poll(now, blobs, inbox);
+        self.kills.poll(now);
         self.template.poll(now);
         self.template.obstacle.take().into_iter().for_each(|reason| inbox.push(Input::NoWorkers(reason)));
         if let Some(reports) = self.template.new_reports.take() {

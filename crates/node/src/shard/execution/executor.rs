@@ -17,6 +17,7 @@ use super::interruptions::FAREWELL_TIMEOUT;
 use super::lateness::{self, Lateness};
 use super::lines::Lines;
 use super::matcher::{Findings, Matcher};
+use super::memory_kills::{self, MemoryKills};
 use super::pooling::Pooling;
 use super::recording::record_crash;
 use super::staffing::Staffing;
@@ -53,6 +54,7 @@ pub(crate) struct Executor {
     /// The workers that are loading a task's savepoint.
     pub restoring: Map<SessionId, TaskId>,
     pub testimony: Testimony,
+    pub memory_kills: MemoryKills,
     /// Of the steps that have been begun again for the sake of a guess, by the IDs of their specs.
     findings: Map<TaskId, (StepId, Findings)>,
     /// Actors whose workers keep dying get no other before this.
@@ -90,6 +92,7 @@ impl Executor {
             references: References::default(),
             restoring: Map::default(),
             testimony: Testimony::default(),
+            memory_kills: MemoryKills::default(),
             findings: Map::default(),
             backoffs: Map::default(),
             never_sent: Map::default(),
@@ -143,6 +146,10 @@ impl Executor {
 
     pub fn actor_on(&self, session: SessionId) -> Option<TaskId> {
         self.hosted_by.get(&session).copied()
+    }
+
+    pub fn job_on(&self, worker: SessionId) -> Option<TaskId> {
+        [&self.hosted_by, &self.running, &self.restoring].into_iter().find_map(|jobs| jobs.get(&worker)).copied()
     }
 
     /// Only of what the worker has got past, since a step that it has yet to replay may come by another handle.
@@ -277,6 +284,9 @@ impl Executor {
             carriers::tell_of_all(cx, ledger, session, &left_behind);
             self.pump(cx, ledger, keeper, id);
             return true;
+        }
+        if memory_kills::holds_back(cx.now, ledger, self, job) {
+            return false;
         }
         // It may have moved since, but several nodes' workers may be killed together.
         if job.crashes() > 0 {
@@ -533,6 +543,7 @@ impl Executor {
         let Some(step) = ledger.tables().step(id) else { return };
         if let Some(code) = step.spec.code() {
             self.run_times.note(code, Duration::from_micros(finish.took_us.into()));
+            self.memory_kills.note_finish(code);
         }
         if task.caller.shard != ledger.shard
             && !self.hosts.contains_key(&id.job)
@@ -642,6 +653,8 @@ impl Executor {
         session: SessionId,
         crashed: bool,
     ) {
+        let kill = self.memory_kills.reports.remove(&session);
+        let crashed = crashed && !kill.is_some_and(|kill| memory_kills::handle(cx, ledger, self, session, kill));
         let crashed = crashed && !captures::handle_crash(cx, ledger, self, session);
         self.staffing.withhold(session);
         self.redone.remove(&session);

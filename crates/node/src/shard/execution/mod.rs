@@ -16,6 +16,7 @@ mod interruptions;
 mod lateness;
 mod lines;
 mod matcher;
+mod memory_kills;
 mod outcome;
 mod pooling;
 mod read_ahead;
