@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration}
 use serde::Serialize;
 use upwell_client::Viewing;
 use upwell_link::{Address, Key, tls::Tls};
-use upwell_protocol::{Counts, DiskSpace, Duty, NO_NET_LABEL, NodeId, Outage, Peer, Status, UNIT, View};
+use upwell_protocol::{
+    ABANDONED_LABEL, Counts, DiskSpace, Duty, NO_NET_LABEL, NodeId, Outage, Peer, Status, UNIT, View,
+};
 
 use crate::cluster::{Cluster, LocalNode};
 use crate::error::Error;
@@ -90,6 +92,8 @@ struct Row {
     disk_is_full: bool,
     /// Why its workers' system calls cannot be caught.
     no_net: Option<String>,
+    /// What it had set aside in its folder, when it started.
+    abandoned: Option<String>,
     /// How it has held up other nodes, if it counts as slow.
     slow: Option<String>,
     counts: Option<Counts>,
@@ -146,6 +150,9 @@ impl Overview {
                 "It keeps no other node's copies until it is well again, but still runs its own work"
             };
             say(format_args!("\nNode {id}, on {machine}, is slow: {how}. {cure}."));
+        }
+        for (id, text) in self.nodes.iter().filter_map(|node| Some((&node.id, node.abandoned.as_ref()?))) {
+            say(format_args!("\nNode {id} started with {text}."));
         }
         let (unwatched, reasons): (Vec<_>, Vec<_>) =
             self.nodes.iter().filter_map(|node| Some((&node.id[..], node.no_net.as_ref()?))).unzip();
@@ -212,7 +219,8 @@ impl<'a> Account<'a> {
             roles: self.roles(node.id, answer.is_some()),
             disk_free_bytes: self.disk(node.id).map(|disk| disk.free_bytes),
             disk_is_full: self.disk(node.id).is_some_and(|disk| disk.is_full()),
-            no_net: self.no_net(node.id),
+            no_net: self.label(node.id, NO_NET_LABEL),
+            abandoned: self.label(node.id, ABANDONED_LABEL),
             slow: self.slow(node.id),
             counts: answer.map(|status| status.counts),
         }
@@ -239,7 +247,8 @@ impl<'a> Account<'a> {
             roles: self.roles(id, member.alive),
             disk_free_bytes: self.disk(id).map(|disk| disk.free_bytes),
             disk_is_full: self.disk(id).is_some_and(|disk| disk.is_full()),
-            no_net: self.no_net(id),
+            no_net: self.label(id, NO_NET_LABEL),
+            abandoned: self.label(id, ABANDONED_LABEL),
             slow: self.slow(id),
             counts: self.answers.get(&id).map(|status| status.counts),
         });
@@ -257,8 +266,8 @@ impl<'a> Account<'a> {
         self.answers.get(&node)?.disk
     }
 
-    fn no_net(&self, node: NodeId) -> Option<String> {
-        self.view?.members.get(&node)?.info.labels.get(NO_NET_LABEL).cloned()
+    fn label(&self, node: NodeId, key: &str) -> Option<String> {
+        self.view?.members.get(&node)?.info.labels.get(key).cloned()
     }
 
     fn slow(&self, node: NodeId) -> Option<String> {

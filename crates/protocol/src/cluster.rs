@@ -67,6 +67,9 @@ pub const PYTHON_LABEL: &str = "upwell/python";
 /// The label of a node whose workers' system calls cannot be caught. Its value says why.
 pub const NO_NET_LABEL: &str = "upwell/no-net";
 
+/// The label of a node whose folder had a history that it has given up, when it started. Its value describes that.
+pub const ABANDONED_LABEL: &str = "upwell/abandoned";
+
 impl NodeInfo {
     /// A node that is not on a spot machine is *steady*.
     pub fn is_spot(&self) -> bool {

@@ -19,7 +19,7 @@ use upwell_protocol::{
 
 use crate::blobs::{Blobs, Manner, Partials};
 use crate::debugging::Debugging;
-use crate::disk::{LogScrubber, VolumeWriter, WatermarkFile};
+use crate::disk::{LogScrubber, SetAsideReview, VolumeWriter, WatermarkFile};
 use crate::host::Host;
 use crate::log::EventLog;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
@@ -100,6 +100,7 @@ pub struct Life<C> {
     poll: Poll,
     alarm: Alarm,
     heap: HeapTrimmer,
+    set_aside: Option<SetAsideReview>,
     memory: Gauge,
     event_log: EventLog,
     spinner: Spinner,
@@ -183,6 +184,7 @@ impl<C: Core> Life<C> {
             partials,
             alarm: Alarm::new(registry, tokens::ALARM)?,
             heap: HeapTrimmer::default(),
+            set_aside: options.dir.clone().map(SetAsideReview::new),
             memory: gauge,
             event_log: EventLog::default(),
             spinner: Spinner::new(SPIN_WINDOW),
@@ -519,6 +521,7 @@ impl<C: Core> Life<C> {
         self.blobs.trim(now);
         self.blobs.measure(now, &mut self.inbox);
         self.heap.poll(now, || self.blobs.janitor());
+        self.set_aside.iter_mut().for_each(|review| review.poll(now, || self.blobs.janitor()));
     }
 }
 

@@ -10,6 +10,7 @@ use upwell_protocol::{Files, NodeId, Volume, codec::READABLE_VERSIONS};
 use upwell_store::copies::{closed_to_first_release, format_of};
 
 use super::first_python::{FRONT_OF_BLOB_BYTES, versions_in};
+use super::set_aside::ABANDONED_PREFIX;
 use super::{At, DRAFT_SUFFIX};
 use crate::{Error, os};
 
@@ -110,7 +111,7 @@ impl Folder {
     /// Those are kept there too, since the log is of no use without them. If all this is cut short, the old files will
     /// have the node do it again.
     pub fn set_aside(&self, coordinator: &Files) -> Result<PathBuf, Error> {
-        let aside = self.path.join(format!("abandoned-{:08x}", os::random()? as u32));
+        let aside = self.path.join(format!("{ABANDONED_PREFIX}{:08x}", os::random()? as u32));
         let (kept, old) = (aside.join("coordinator"), self.load(Volume::Coordinator)?);
         fs::create_dir_all(&kept).at(&kept)?;
         old.iter().try_for_each(|(name, bytes)| replace(&kept.join(name), bytes)).at(&kept)?;
@@ -191,7 +192,7 @@ pub fn check_folder(dir: &Path) -> Result<(), Error> {
         "id" | FINGERPRINT_FILE | PYTHON_FILE => has_id,
         "failures" => has_id || is_empty(path),
         name if PARTS.contains(&name) => is_empty(path),
-        name if name.starts_with("abandoned-") => has_id,
+        name if name.starts_with(ABANDONED_PREFIX) => has_id,
         // What the node prints may be sent here, and its key may have any name.
         name => name.ends_with(".log") || (path.metadata().is_ok_and(is_small_file) && Key::load(path).is_ok()),
     };

@@ -8,6 +8,7 @@ mod first_python;
 mod folder;
 mod growing;
 mod scrub;
+mod set_aside;
 mod volume;
 mod watermarks;
 mod writer;
@@ -16,6 +17,7 @@ use std::{io, path::Path};
 
 pub use folder::{Folder, LOG_FOLDER, check_folder, check_format, has_record, is_vacant_folder_of, list, sync_folder};
 pub use scrub::LogScrubber;
+pub use set_aside::{SetAsideReview, describe_abandoned};
 pub use volume::VolumeWriter;
 pub use watermarks::{WatermarkFile, remove_watermarks};
 
