@@ -90,6 +90,17 @@ pub(super) fn rule(
     caller: &mut Caller,
 ) -> Ruling {
     let request = &mut caller.backlog[caller.ready.len()];
+    if let Op::Submit { spec, .. } = &request.op
+        && desk.reads.is_out_of_room(cx, desk.ledger, session)
+        && matches!(spec.kind, Kind::Task(_) | Kind::Call(_))
+        && desk.executor.attempt(session, request.within).is_none_or(|attempt| !attempt.replaying)
+    {
+        let free_mb = cx.disks.of(cx.me()).map_or(0, |space| space.free_bytes / 1_000_000);
+        let failure = Failure::OutOfDisk { node: cx.me(), size_bytes: spec.args.len() as u64, free_mb };
+        // A step is not told of a refusal, and its history would have each.
+        let may_abort = desk.executor.may_abort(desk.ledger, request.within);
+        return if may_abort { Ruling::Abort(failure) } else { Ruling::Refuse(failure) };
+    }
     let inputs_bytes = if let Op::MayRecord(size_bytes) = request.op {
         size_bytes.min(MAX_ASKED_BYTES)
     } else {

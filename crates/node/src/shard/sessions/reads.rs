@@ -20,6 +20,8 @@ use crate::shard::log::{Deferred, Lack, Ledger, Sight, Waiter};
 
 /// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
+/// With no room in memory or on disk it is held up this many times as long, and then refused.
+const MAX_ROOM_TIMEOUTS: u32 = 30;
 /// A wait is mostly followed by a get, but not always, so it brings only values that cost little to send in vain.
 const MAX_PREVIEW_BYTES: usize = 1 << 10;
 const ALL_PREVIEWS_BYTES: usize = 256 << 10;
@@ -40,6 +42,8 @@ pub(crate) struct Reads {
     crowded: BTreeSet<(u64, ReadId)>,
     /// The last submission that each session has added to a backlog which fills the memory, and its program.
     excess: Map<SessionId, (TaskId, CallerId)>,
+    /// Those that have waited in vain for it to finish.
+    overdue: BTreeSet<SessionId>,
     dormancy: Dormancy,
     errors: ErrorWatch,
     read_ahead: ReadAhead,
@@ -67,8 +71,8 @@ enum Kind {
     Get { sealed: usize },
     /// Ends once `lacking` more objects are sealed. With `fetch_until`, their blobs must be here by then too.
     Wait { lacking: usize, timeout_at: Option<Time>, fetch_until: Option<Time>, outcome: Outcome },
-    /// Ends once fewer submissions are unfinished. It does not time out while its caller's `excess` is.
-    Room { below: u64, timeout_at: Time, excess: Option<(TaskId, CallerId)>, has_warned: bool },
+    /// Ends once fewer submissions are unfinished. It lasts longer while its caller's `excess` is.
+    Room { below: u64, timeout_at: Time, excess: Option<(TaskId, CallerId)>, timeouts: u32 },
 }
 
 enum Outcome {
@@ -188,6 +192,14 @@ impl Reads {
         }
     }
 
+    /// Whether the session has waited in vain for room in the backlog, and there is still none.
+    pub fn is_out_of_room(&mut self, cx: &Context, ledger: &Ledger, session: SessionId) -> bool {
+        if !self.overdue.is_empty() && ledger.tables().unfinished() < cx.longest_backlog() {
+            self.overdue.clear();
+        }
+        self.overdue.contains(&session)
+    }
+
     pub fn await_room(
         &mut self,
         cx: &mut Context,
@@ -200,7 +212,7 @@ impl Reads {
         let (below, timeout_at) = (below.min(cx.unhindered_backlog()), cx.now + ROOM_TIMEOUT);
         self.timeouts.insert((timeout_at, id));
         self.crowded.insert((below, id));
-        let kind = Kind::Room { below, timeout_at, excess: self.excess.remove(&id.session), has_warned: false };
+        let kind = Kind::Room { below, timeout_at, excess: self.excess.remove(&id.session), timeouts: 0 };
         self.open.insert(id, Read { objects: Vec::new(), reader, blocked: false, waiter: None, kind });
         self.advance(cx, ledger, executor, id);
     }
@@ -272,15 +284,21 @@ impl Reads {
                 }
                 return;
             }
-            Kind::Room { timeout_at, excess: Some((task, driver)), has_warned, .. }
+            Kind::Room { timeout_at, excess: Some((task, driver)), timeouts, .. }
                 if *timeout_at <= cx.now
                     && ledger.tables().unfinished() >= cx.longest_backlog()
                     && ledger.tables().is_under_way(*task) =>
             {
+                *timeouts += 1;
+                if *timeouts >= MAX_ROOM_TIMEOUTS {
+                    self.overdue.insert(id.session);
+                    cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() });
+                    return self.close(ledger, executor, id);
+                }
                 self.timeouts.remove(&(*timeout_at, id));
                 *timeout_at = cx.now + ROOM_TIMEOUT;
                 self.timeouts.insert((*timeout_at, id));
-                if !std::mem::replace(has_warned, true) {
+                if *timeouts == 1 {
                     let text = format!(
                         "remote() waits, since node {} has {} unfinished tasks and calls, and memory for no more. If \
                          they need something that has yet to be submitted, submit that first",
@@ -343,6 +361,7 @@ impl Reads {
     /// The session is over.
     pub fn close_all(&mut self, ledger: &mut Ledger, executor: &mut Executor, session: SessionId) {
         self.excess.remove(&session);
+        self.overdue.remove(&session);
         for read in self.of_session(session) {
             if self.dormancy.task_of(read).is_none() {
                 self.close(ledger, executor, read);
