@@ -251,14 +251,14 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [M3](bugs/M3-checkpoint-kills.md): a checkpoint kills a large actor. **Still open, in whole or in part.**
 - [M4](bugs/M4-large-value.md): one large value kills smaller machines.
 - [M5](bugs/M5-nested-cgroup.md): a backlog ignores its node's cgroup.
-- [M6](bugs/M6-oversized-arguments.md): a task whose arguments do not fit is retried for ever. **Still open, in whole or in part.**
+- [M6](bugs/M6-oversized-arguments.md): a task whose arguments do not fit is retried for ever.
 - [M7](bugs/M7-get-beyond-the-store.md): a `get` of more than the store holds is quadratic.
-- [M8](bugs/M8-fit-alone.md): tasks that each fit in memory kill one another. **Still open, in whole or in part.**
+- [M8](bugs/M8-fit-alone.md): tasks that each fit in memory kill one another.
 - [M9](bugs/M9-producers-first.md): all producers run before any consumer.
 - [M10](bugs/M10-wide-task.md): a wide task starves.
 - [M11](bugs/M11-no-descriptors.md): a node without descriptors tells no script.
 - [M12](bugs/M12-one-thread.md): reserved cores get one thread.
-- [M13](bugs/M13-leaking-actor.md): a leaking actor crashes for ever. **Still open, in whole or in part.**
+- [M13](bugs/M13-leaking-actor.md): a leaking actor crashes for ever.
 - [M14](bugs/M14-pinned-actor.md): a pinned actor is waited for without a word.
 - [M15](bugs/M15-second-program.md): a second program waits for the first.
 - [M16](bugs/M16-process-group.md): a `torch.distributed` group hangs after a death. **Still open, in whole or in part.**
@@ -393,7 +393,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [U4](bugs/U4-read-reply-lost.md): a reply that had been read became `ObjectLostError`.
 - [U5](bugs/U5-long-history.md): moving a task that had read many files got node after node declared dead.
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
-- [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out. **Still open, in whole or in part.**
+- [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out.
 - [U140](bugs/U140-stale-promise-stops-recovery.md): a promise from a later version stopped a recovery for ever.
 - [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image.
 - [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.

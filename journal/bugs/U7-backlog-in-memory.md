@@ -32,6 +32,11 @@ The first test asked that 67,000 more jobs be accepted in 5 MB, which only jobs 
 In the eighth the node grew by 3 MB, probably since its allocator had room to spare.
 The test of the bound asks that the node grow by no more than that once it has stopped its producers, that it fit its memory, and that every result come.
 
-**Still open.** A backlog that waits for its producer, and that takes more than about two fifths of the memory, waits for ever, and says so (`durability/backlog_waits_for_its_producer.py`).
-That program first had 20,000 calls, and was given 60,000 to fail every time. The first still waits, in 4 runs of 15, and is kept as `durability/short_backlog_waits_for_its_producer.py`.
-Jobs on disk would move that limit to the size of the disk. They would need the tables there, and the log, which every copy keeps in memory. That was not tried.
+**What was left.** A backlog that waited for its producer, and took more than about two fifths of the memory, waited for ever, and said so (`durability/backlog_waits_for_its_producer.py`).
+That program first had 20,000 calls, and was given 60,000 to fail every time. The first still waited, in 4 runs of 15, and is kept as `durability/short_backlog_waits_for_its_producer.py`.
+Jobs on disk would move that limit to the size of the disk. They would need the tables there, and the log, which every copy keeps in memory.
+
+**Jobs now go to disk** with no change to either, by [a swap file under the whole heap](../memory-budget.md). Where the disk has no room either, a producer that has waited for half a minute gets `OutOfDiskError`
+(`durability/backlog_fits_nowhere.py`). A task is failed rather than refused, so its history stops growing.
+
+`long_backlog_takes_memory.py` asked for no growth beyond a backlog of 1 GiB on any machine. To swap there, with 100 GB free, would only slow the log. So it now has a machine of 800 MB, adds the same 67,000 jobs, and asks that the node's own pages stay within 5 MB of its budget.
