@@ -228,3 +228,22 @@ def test_an_actors_children_come_back_as_they_were(on_cluster, tmp_path, subject
         until(lambda: not any(map(is_running, old)))  # noqa: B023
     get(keeper.close.remote())
     assert beginnings(tmp_path) == 1
+
+
+def test_an_actor_is_saved_with_its_replies_again_once_its_child_has_closed_what_no_image_holds(on_cluster, tmp_path):
+    def tell(self, line):
+        self.shell = getattr(self, "shell", None) or subprocess.Popen("sh", bufsize=0, **PIPES)
+        self.shell.stdin.write(f"{line}; echo\n".encode())
+        self.shell.stdout.readline()
+
+    def uses_pickles(_):
+        return upwell._process.process.actor.uses_pickles()
+
+    keeper = Keeper.remote("Command", tmp_path)
+    get(keeper.__ray_call__.remote(tell, "exec 5< /proc/meminfo"))
+    assert get(keeper.__ray_call__.remote(uses_pickles))
+    get(keeper.__ray_call__.remote(tell, "exec 5<&-"))
+    until(lambda: not get(keeper.__ray_call__.remote(uses_pickles)))
+    diary = step(keeper, [])
+    kill_process_of(keeper, tmp_path)
+    step(keeper, diary)

@@ -53,7 +53,7 @@ class HostedActor:
     _instance: Any = None
     _why_no_pickle: Exception | None = None
     _why_no_image: str | None = None
-    _is_held_to_pickles = False
+    _is_held_to_pickles = _is_held_by_children = False
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
     has_unsaved_noise = False
@@ -234,6 +234,7 @@ class HostedActor:
 
     def turn_to_pickles(self, why_no_image: str) -> None:
         self._is_held_to_pickles, self._why_no_image = True, why_no_image
+        self._is_held_by_children = leftovers.has_children()
         if self.settings.checkpoint == "snapshot":
             self.warn_of_no_pickle(f"can have no snapshot either ({why_no_image})", "snapshot")
 
@@ -257,6 +258,12 @@ class HostedActor:
             self._is_held_to_pickles, self._why_no_image, self.watch = False, None, None
             self.inputs.note_size(_IMAGE_BYTES)
         return not self.uses_pickles()
+
+    def note_image(self) -> None:
+        """One has been kept. What a child has open comes and goes, so it is no reason to do without them for good."""
+        if self._is_held_by_children and self._why_no_pickle and not self.background:
+            self._is_held_to_pickles = self._is_held_by_children = False
+            self._why_no_image, self.inputs.is_saveable = None, True
 
     def look_for_gpu(self) -> None:
         """One that it has not reserved."""

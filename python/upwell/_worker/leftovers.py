@@ -13,6 +13,7 @@ import os
 import posix
 import resource
 import sys
+import time
 import weakref
 from collections.abc import Iterator
 from typing import Any
@@ -36,6 +37,8 @@ _numbers = itertools.count(1)
 may_carry_children = True
 """As of the last snapshot."""
 _swept_by = _reaped = _starts = 0
+_started_s = 0.0
+_STARTING_UP_S = 10.0
 
 
 def install() -> None:
@@ -71,7 +74,7 @@ def pass_checkpoint() -> None:
     """Native code starts processes too, of which the only sign is a child that is there or has been waited for."""
     global _reaped
     before, _reaped = _reaped, resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
-    if has_started or _reaped != before or _has_children():
+    if has_started or _reaped != before or has_children():
         _release_unkept()
 
 
@@ -95,7 +98,7 @@ class _Snapshots:
 
     def before_snapshot(self) -> list[int]:
         global may_carry_children
-        if _has_children():
+        if has_children():
             # A script's would go on writing to the streams of the worker that restored them, and not to its output.
             may_carry_children = not process.is_script and Leftovers.is_tree_whole(self._starts_when_whole != _starts)
             self._starts_when_whole = _starts if may_carry_children else -1
@@ -115,17 +118,24 @@ class _Snapshots:
 
 
 @unrecorded()
-def _has_children() -> bool:
+def has_children() -> bool:
     with contextlib.suppress(ChildProcessError):
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         return True
     return False
 
 
+@unrecorded()
+def may_be_starting_up() -> bool:
+    """A replay from such a moment would be told by its log that the child was ready, and might not find it so."""
+    return 0 <= time.monotonic() - _started_s < _STARTING_UP_S and has_children()
+
+
 def _note_start() -> None:
     """The first time, an earlier run may have died here together with all that could have swept up after it."""
-    global has_started, _swept_by, _starts
-    has_started, _starts = True, _starts + 1
+    global has_started, _swept_by, _starts, _started_s
+    with unrecorded():
+        has_started, _starts, _started_s = True, _starts + 1, time.monotonic()
     if _swept_by != (worker := Leftovers.worker()) and worker:
         _swept_by = worker
         Leftovers.sweep()

@@ -366,7 +366,7 @@ impl Entry<'_> {
                 false => Some(Kind::Channel { peer: peer.status.st_ino, connection }),
             }
         } else {
-            // Nothing more will come of one whose peer has gone.
+            // One whose peer has gone, or that has never had one, leads nowhere.
             let is_over = self.lenders.is_some() && channels::is_ready(self.number, PollFlags::RDHUP);
             alone().filter(|_| is_over && !self.is_joined_to_any(all))
         }
@@ -404,6 +404,10 @@ impl Entry<'_> {
     }
 
     fn decline(&self, why: &str) -> Declined {
+        if self.lenders.is_some() {
+            // A child is stopped wherever it is, and may be about to close it.
+            return Declined::Failed(format!("a child process has {} open, which {why}", self.path.display()));
+        }
         Declined::Descriptor { number: self.number, target: self.path.display().to_string(), why: why.into() }
     }
 }

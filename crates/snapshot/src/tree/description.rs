@@ -12,7 +12,7 @@ use crate::{Declined, arch, maps};
 /// All but the last, which is for the caller to mark its processes by.
 const LIMITS: u32 = libc::RLIMIT_RTTIME as _;
 
-pub fn describe(living: &Living, status: &Status, own: &Status, descriptors: Vec<Held>) -> Result<State, Declined> {
+pub fn describe(living: &Living, status: &Status, descriptors: Vec<Held>) -> Result<State, Declined> {
     let (id, memory, main) = (living.id, &living.memory, &living.threads.0[0]);
     if status::text_of(id, "timers").is_ok_and(|timers| !timers.is_empty()) {
         return Err(Declined::Holds("a child process with a POSIX timer".into()));
@@ -47,7 +47,7 @@ pub fn describe(living: &Living, status: &Status, own: &Status, descriptors: Vec
         pending_signals,
         timers,
         limits: (0..LIMITS).map(|kind| (kind, limit(id, kind))).filter(|(kind, its)| *its != limit(0, *kind)).collect(),
-        niceness: status.niceness - own.niceness,
+        niceness: status.niceness,
         has_optional_registers: arch::has_optional_registers_by(ask),
         stopped_ns: sys::monotonic_ns(),
     })

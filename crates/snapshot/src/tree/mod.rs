@@ -74,7 +74,6 @@ pub struct State {
     timers: [[i64; 4]; 3],
     /// Those that differ from the process's.
     limits: Vec<(u32, [u64; 2])>,
-    /// How much more than the process's.
     niceness: i32,
     has_optional_registers: bool,
     stopped_ns: i64,

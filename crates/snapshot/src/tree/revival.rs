@@ -348,7 +348,7 @@ unsafe fn apply_settings(state: &State) -> io::Result<()> {
             _ = syscall(libc::SYS_prlimit64, [0, *kind as usize, address(limit)]);
         }
     }
-    _ = rustix::process::nice(state.niceness.max(0));
+    _ = rustix::process::setpriority_process(None, state.niceness);
     rustix::process::umask(Mode::from_bits_retain(state.umask));
     if state.has_optional_registers { arch::request_optional_registers() } else { Ok(()) }
 }

@@ -42,9 +42,8 @@ impl Tree {
 
     /// The process's other threads must be stopped, since one that waited for a child would be told of its stop.
     pub fn stop(options: &Options) -> Result<Self, Declined> {
-        let own = Status::of(std::process::id() as i32)?;
         let mut tree = Tree { borrowed: Borrowed::new()?, _hush: Hush::begin(), ..Tree::default() };
-        let mut waiting = status::children_of(own.id)?;
+        let mut waiting = status::children_of(std::process::id() as i32)?;
         waiting.retain(|child| child.is_seen);
         let mut found = Vec::new();
         while !waiting.is_empty() {
@@ -65,7 +64,7 @@ impl Tree {
                 Some(living) => {
                     living.slot = slot;
                     let descriptors = tree.borrowed.add(living.id, options)?;
-                    Life::Running(description::describe(living, status, &own, descriptors)?.into())
+                    Life::Running(description::describe(living, status, descriptors)?.into())
                 }
             };
             let Status { id, started_ticks, parent, group, session, .. } = *status;

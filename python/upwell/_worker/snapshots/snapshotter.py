@@ -20,6 +20,7 @@ from upwell import _native, _recording
 from upwell._native import Capturer, CoveredChanges, Noise, OwnFiles, Performer, Recorder, SessionLost
 from upwell._process import process, thread
 from upwell._recording import excused, unrecorded
+from upwell._worker import leftovers
 from upwell._worker.checkpoints import contents, own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import changes, commands, conversations, large_files, locations, made, native_reads
@@ -384,7 +385,7 @@ class Snapshotter:
             is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
             if actor and not (self._is_busy() or CoveredChanges.was_covered()) and self.locked_files.has_let_go():
                 is_due = actor.has_images_with_replies()  # An earlier image would undo what others write from now on.
-        if is_due:
+        if is_due and not leftovers.may_be_starting_up():
             moments.at_next(sys._getframe().f_back, lambda: self._interrupt(run))
 
     def _interrupt(self, run: Run) -> None:
@@ -553,6 +554,8 @@ class Snapshotter:
         try:
             cost_s, is_whole = writing.finish(captured, header, refs, needs, unsynced, is_awaited=is_awaited)
             self._pace.note_cost(capture_s + cost_s + time.thread_time(), is_whole=is_whole)
+            if process.actor:
+                process.actor.note_image()
         except SessionLost:
             pass
         except Exception as reason:
