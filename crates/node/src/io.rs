@@ -154,7 +154,7 @@ pub enum Output {
     Dismiss(SessionId),
     /// The worker's job is over for good, so what it has started in a process group of its own may outlast it.
     SpareSetApart(SessionId),
-    /// The worker is redoing lost work, or is among a crowd of actors. It should go ahead of the others on its machine for a moment.
+    /// The worker is redoing lost work, and should go ahead of the others on its machine for a moment.
     Favour(SessionId),
 
     /// Keep this, and the bytes of its blobs, for a debugger. No input follows.

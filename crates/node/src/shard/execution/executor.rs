@@ -11,7 +11,6 @@ use super::actor::Host;
 use super::attempt::Attempt;
 use super::blame::{Blame, Testimony};
 use super::checkpoints::{Drafts, Effort, Pacer, References, fallbacks};
-use super::crowd::Crowd;
 use super::divergence::Replay;
 use super::interruptions::FAREWELL_TIMEOUT;
 use super::lateness::{self, Lateness};
@@ -48,7 +47,6 @@ pub(crate) struct Executor {
     /// The tasks that have been made dormant and have not run since, with what each has printed.
     dormant: Map<TaskId, Lines>,
     checkpoints: Pacer,
-    crowd: Crowd,
     pub drafts: Drafts,
     pub references: References,
     /// The workers that are loading a task's savepoint.
@@ -87,7 +85,6 @@ impl Executor {
             running: Map::default(),
             dormant: Map::default(),
             checkpoints: Pacer::default(),
-            crowd: Crowd::default(),
             drafts: Drafts::default(),
             references: References::default(),
             restoring: Map::default(),
@@ -302,8 +299,7 @@ impl Executor {
         };
         let must_be_cold = self.findings.contains_key(&id) || self.dormant.contains_key(&id);
         let Some((session, is_warm)) = self.staffing.claim_for_task(id, tenant, must_be_cold) else { return false };
-        let is_redone = self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position);
-        if is_redone || self.crowd.is_here(cx, || self.hosts.values().filter_map(|host| host.running()).count()) {
+        if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
             cx.outbox.push(Output::Favour(session));
         }
         carriers::tell_of_all(cx, ledger, session, &left_behind);

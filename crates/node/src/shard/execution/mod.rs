@@ -7,7 +7,6 @@ mod bundle;
 pub(crate) mod captures;
 pub(crate) mod carriers;
 mod checkpoints;
-mod crowd;
 pub(crate) mod cuts;
 mod divergence;
 mod executor;
