@@ -28,9 +28,10 @@ Each primary times one entry at a time on its way to the copies (`copies/primary
 | It must be late for a tenth of the time, for 2.4 s, and four times as much as the best backup | On noisy machines all are late by turns |
 | A backup that answers at once and only syncs late must be late for half the time, or for 30 s | See the first wrong guess below |
 | The leader wants two primaries to say so, or one for five more seconds | The fault may be that primary's own link |
-| At most one machine in 32 counts as slow, or two in a small cluster. One that is four times slower takes the place of the mildest | It bounds the copying, whatever the noise. Every node sees the count in the view, so nobody asks in vain |
+| At most one machine in 32 counts as slow, or two in a small cluster. One that is ten times slower than the rest, and three times as far behind as the mildest, takes its place | It bounds the copying, whatever the noise. Every node sees the count in the view, so nobody asks in vain |
 | The slow copy stays for half a second beside its replacement | A small shard is never a copy short, and a large one does not wait for its copying |
 | The node itself asks to be trusted again, after a minute, if its own saves are quick. The minute doubles with each relapse | They pass through the same disk and link. A plain timeout would bring the copies back to a machine that is still sick |
+| One that is under ten times slower is not called slow during a repair, and then stays so for ten minutes | See the run on real machines below |
 
 The mark is in the view, so it outlasts the leader, and `upwell status` can show it. A slow machine keeps a copy that no other could hold as safely: the third of three machines,
 the only steady one, or the only one in a second rack. Leaving it as a learner for good would be quicker, but would turn one slower disk into two copies for months.
@@ -46,6 +47,7 @@ for the whole cluster: one machine in ten seconds, with a burst as large as the 
 
 **If it is the leader,** nothing can be committed. So a request about the leader goes to every voter. Each pings it, gives it 40 ms, votes for another, and keeps the request for the winner.
 A new leader used to accuse the old one at once, which would have turned a pause of 0.8 s into a death. The accusation now counts from when that was last heard.
+A leader that is busy with fifty deaths would look silent too, and so would each successor. So a voter does this only after a failure timeout without a view, and once in thirty seconds. That cascade was reasoned, not seen.
 
 ## Figures
 
@@ -64,6 +66,11 @@ A new leader used to accuse the old one at once, which would have turned a pause
 | Healthy nodes below half of their rate | 60 | 54 | 48 | 0 |
 | Views | 0 | 4 | 3 | 0 |
 | The most messages of coordination at any node | 32 | 179 | 216 | 32 |
+
+*Measured*, on 16 busy virtual machines of eight nodes, through deaths and a partition, with none made sick (`benchmarks.full_size`, one run): every answer was right, and no living node was declared dead.
+But nodes were called slow 31 times in four minutes, and shards were short of copies 139 times, against 81 in a run before. All but one of the 31 were on three machines, which really were three to seven times slower than the rest.
+The fault was that they came and went. A machine that took 108 ms where others took 43, in the middle of a repair, displaced one that had taken 24 where others took 7, since we compared times and not ratios.
+And four nodes that cleared themselves after a minute were slow again within another. The rules for mild cases answer both. They have not been run on real machines.
 
 ## Wrong guesses
 

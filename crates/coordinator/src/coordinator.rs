@@ -671,7 +671,7 @@ impl Coordinator {
             && self.view.as_ref().is_none_or(|view| view.version < state.view.version)
         {
             if let Some(before) = self.view.replace(state.view.clone()) {
-                self.office.demotions.note_view(now, &before, &state.view);
+                self.office.note_view(now, &before, &state.view);
             }
             self.probation.set(now, state.view.slowness(self.info.peer.node));
             self.outbox.announce(Event::ViewChanged);

@@ -18,6 +18,8 @@ use crate::random::Random;
 use crate::recovery::{Recovery, Standing};
 
 const APPEALS_KEPT_FOR: Duration = Duration::from_secs(1);
+/// A seat doubts a leader at most once in this time, since each election costs the cluster what that leader knew.
+const DOUBT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct Office {
     timeouts: Timeouts,
@@ -27,6 +29,7 @@ pub(crate) struct Office {
     complaints: Complaints,
     /// Requests that the leader itself is the subject of, with their times. This seat sees to them if it takes over.
     appeals: Vec<(Time, Request)>,
+    no_doubt_until: Time,
     /// The earlier lives that had nothing which this one lacks.
     pub lives: Vec<Incarnation>,
     seat: Option<Seat>,
@@ -36,8 +39,19 @@ pub(crate) struct Office {
 
 impl Office {
     pub fn new(timeouts: Timeouts) -> Self {
-        let (delays, demotions, complaints, appeals, lives) = Default::default();
-        Office { timeouts, delays, demotions, complaints, appeals, lives, seat: None, leader: None, recovery: None }
+        let (delays, demotions, complaints, appeals, no_doubt_until, lives) = Default::default();
+        Office {
+            timeouts,
+            delays,
+            demotions,
+            complaints,
+            appeals,
+            no_doubt_until,
+            lives,
+            seat: None,
+            leader: None,
+            recovery: None,
+        }
     }
 
     pub fn is_seated(&self) -> bool {
@@ -81,6 +95,12 @@ impl Office {
         }
     }
 
+    pub fn note_view(&mut self, now: Time, before: &View, view: &View) {
+        self.demotions.note_view(now, before, view);
+        // A leader that has just made a view may be silent because it has much to do, and so would the next be.
+        self.no_doubt_until = self.no_doubt_until.max(now + self.timeouts.failure);
+    }
+
     /// Whether a request is to be acted on. Those about slow or silent backups are often false alarms.
     pub fn upholds(&mut self, now: Time, view: &View, request: &Request) -> bool {
         match *request {
@@ -97,12 +117,13 @@ impl Office {
         let is_upheld = self.upholds(now, view, &request);
         let Some(seat) = self.seat.as_mut().filter(|_| is_upheld) else { return };
         match (seat.leader(), &request) {
-            (Some(leader), Request::Lags { .. }) => seat.depose(now, leader),
-            (Some(leader), _) => {
+            (Some(leader), Request::Lags { how, .. }) if how.is_grave() => seat.depose(now, leader),
+            (Some(leader), Request::Change(_)) if now >= self.no_doubt_until => {
+                self.no_doubt_until = now + DOUBT_INTERVAL;
                 outbox.send(leader.address, Body::Ping);
                 seat.doubt_leader(now);
             }
-            (None, _) => {}
+            _ => {}
         }
         self.appeals.retain(|(at, _)| now - *at < APPEALS_KEPT_FOR);
         self.appeals.push((now, request));

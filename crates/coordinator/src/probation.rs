@@ -6,6 +6,8 @@ use upwell_protocol::{Duration, Slowness, Time};
 
 /// The least time for which a node counts as slow. It doubles with each relapse, since an idle node has no evidence.
 const SHORTEST: Duration = Duration::from_secs(60);
+/// The same for one that is only somewhat slower than the rest. Its own saves are too noisy to say that it is well.
+const SHORTEST_IF_MILD: Duration = Duration::from_secs(600);
 const MOST_DOUBLINGS: u32 = 6;
 /// It is judged by its saves in each such span.
 const SPAN: Duration = Duration::from_secs(10);
@@ -31,7 +33,8 @@ impl Probation {
     pub fn set(&mut self, now: Time, slowness: Option<Slowness>) {
         self.term.take_if(|_| slowness.is_none());
         if let Some(slowness) = slowness.filter(|_| self.term.is_none()) {
-            let (earliest_end, (saving, saving_slowly)) = (now + SHORTEST * (1 << self.relapses), Default::default());
+            let shortest = if slowness.is_grave() { SHORTEST } else { SHORTEST_IF_MILD };
+            let (earliest_end, (saving, saving_slowly)) = (now + shortest * (1 << self.relapses), Default::default());
             self.term = Some(Term { slowness, span_ends: now + SPAN, saving, saving_slowly, earliest_end });
             self.relapses = MOST_DOUBLINGS.min(self.relapses + 1);
         }

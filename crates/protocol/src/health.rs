@@ -8,8 +8,10 @@ use crate::{Duration, NodeId, NodeInfo, Set, View};
 
 /// One machine in so many may count as slow, or two in a small cluster. Beyond that, slowness is the cluster's.
 const MACHINES_PER_SLOW_ONE: usize = 32;
-/// A machine takes the place of one that counts as slow only if it is this many times slower.
-const DISPLACEMENT_RATIO: u32 = 4;
+/// A machine takes the place of one that counts as slow only if its ratio is this many times as high.
+const DISPLACEMENT_FACTOR: u32 = 3;
+/// Busy virtual machines that are all healthy differ by less than this.
+const GRAVE_RATIO: u32 = 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredHealth", into = "StoredHealth")]
@@ -43,6 +45,15 @@ pub struct Slowness {
 impl Slowness {
     pub fn took(&self) -> Duration {
         Duration::from_micros(self.took_us.into())
+    }
+
+    pub fn is_grave(&self) -> bool {
+        self.ratio() >= GRAVE_RATIO
+    }
+
+    /// Unlike the times, it does not grow with the whole cluster's load.
+    fn ratio(&self) -> u32 {
+        self.took_us / self.others_took_us.max(1)
     }
 }
 
@@ -141,13 +152,18 @@ impl View {
         let Some(info) = self.living(node).filter(|_| self.slowness(node).is_none()) else { return Vacancy::None };
         let slow: Vec<_> = self.slow_nodes().collect();
         let machines: Set<_> = slow.iter().map(|(info, _)| &info.machine).collect();
-        if machines.contains(&info.machine) || machines.len() < self.most_slow_machines() {
+        let is_known = machines.contains(&info.machine);
+        // Copying slows the machines that do it, and must not lead to more.
+        if !is_known && !slowness.is_grave() && self.shards.values().any(|config| !config.learners.is_empty()) {
+            return Vacancy::None;
+        }
+        if is_known || machines.len() < self.most_slow_machines() {
             return Vacancy::Open;
         }
         let on = |machine| slow.iter().filter(move |(info, _)| &info.machine == machine);
-        let worst_us = |machine| on(machine).map(|(_, slowness)| slowness.took_us).max().unwrap_or(0);
-        match machines.into_iter().map(|machine| (worst_us(machine), machine)).min() {
-            Some((took_us, machine)) if took_us <= slowness.took_us / DISPLACEMENT_RATIO => {
+        let worst = |machine| on(machine).map(|(_, slowness)| slowness.ratio()).max().unwrap_or(0);
+        match machines.into_iter().map(|machine| (worst(machine), machine)).min() {
+            Some((ratio, machine)) if slowness.is_grave() && ratio <= slowness.ratio() / DISPLACEMENT_FACTOR => {
                 Vacancy::InPlaceOf(on(machine).map(|(info, _)| info.peer.node).collect())
             }
             _ => Vacancy::None,

@@ -185,6 +185,12 @@ impl Cluster {
         self.poll(index);
     }
 
+    pub fn report_lag(&mut self, index: usize, copy: usize, how: Slowness) {
+        let copy = self.peer(copy);
+        self.nodes[index].process.as_mut().unwrap().report_lag(self.now, copy, how);
+        self.poll(index);
+    }
+
     /// As an operator would, by way of the node at `index`.
     pub fn forget(&mut self, index: usize, gone: usize) {
         self.nodes[index].process.as_mut().unwrap().forget(self.now, NodeId(gone as u32));

@@ -8,5 +8,6 @@ mod membership;
 mod old_disks;
 mod random_faults;
 mod shards;
+mod slow_nodes;
 mod spot;
 mod voter_restarts;
