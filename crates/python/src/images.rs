@@ -58,6 +58,7 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
             "locked_fds" => options.locked_descriptors = value.extract()?,
             "updated_files" => options.updated_files = value.extract()?,
             "copied_files" => options.copied_files = value.extract()?,
+            "removed_files" => options.removed_files = value.extract()?,
             "leave_threads" => options.leave_threads = value.extract()?,
             "leave_mappings" => options.leave_mappings = value.extract()?,
             "cache_mappings" => options.cache_mappings = value.extract()?,

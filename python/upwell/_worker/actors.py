@@ -58,8 +58,6 @@ class HostedActor:
     """The last call that has asked for savepoints."""
     has_unsaved_noise = False
     """Its calls overlap, so the checkpoint goes with the next reply that is alone."""
-    has_maps_in_images = False
-    """It has a large writable map, and no pickle. That would be far cheaper, since each reply needs a checkpoint."""
     is_replying = has_begun_hooks = _has_named_cost = False
 
     def __init__(
@@ -244,20 +242,9 @@ class HostedActor:
         if self.uses_pickles() or self.settings.checkpoint == "snapshot":
             return False
         with unrecorded(), native_reads.unseen():
-            if path := open_files.unheld(but_for_maps=self.has_maps_in_images):
+            if path := open_files.unheld():
                 self.turn_to_pickles(f"{path} is open for both reading and writing")
         return path is not None
-
-    def _turn_back_to_images(self) -> bool:
-        """Once, if it has no pickle, and only its maps had kept it from images."""
-        if self.has_maps_in_images or self.background or self.uses_gpu or not (self._is_held_to_pickles and maps.paths):
-            return False
-        with unrecorded(), native_reads.unseen():
-            self.has_maps_in_images = open_files.has_large_map() and not open_files.unheld(but_for_maps=True)
-        if self.has_maps_in_images:
-            self._is_held_to_pickles, self._why_no_image, self.watch = False, None, None
-            self.inputs.note_size(_IMAGE_BYTES)
-        return not self.uses_pickles()
 
     def note_image(self) -> None:
         """One has been kept. What a child has open comes and goes, so it is no reason to do without them for good."""
@@ -311,9 +298,7 @@ class HostedActor:
         """For a call that could not be replayed. An image has been kept by the time that this returns."""
         run = thread.run
         if self.uses_pickles() or self.settings.keeps_no_history or self.has_begun_hooks:
-            checkpoint = self.save()
-            if checkpoint or not (self.has_maps_in_images and self.has_images_with_replies()) or self.has_begun_hooks:
-                return checkpoint
+            return self.save()
         if run is None or run.deterministic:
             return None
         if self.background is None:
@@ -337,7 +322,7 @@ class HostedActor:
         try:
             checkpoint = self._pickle(None)
         except Exception as error:
-            is_excused = self.background.excuses(error) if self.background else self._turn_back_to_images()
+            is_excused = self.background and self.background.excuses(error)
             if self.inputs.is_saveable and not is_excused:
                 self._why_no_pickle = error.with_traceback(None)
                 obstacle = self._stage.snapshots.obstacle()

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from upwell import _futures
 from upwell._native import Noise, Recorder
 from upwell._worker import gpus
-from upwell._worker.inputs import handles, made, outside
+from upwell._worker.inputs import handles, made, maps, outside
 
 if TYPE_CHECKING:
     from upwell._drill.probe import Probe
@@ -75,7 +75,7 @@ class CheckpointPolicy:
             or (self._probe is not None and self._probe.wants_checkpoint(actor))
             or (actor.uses_gpu and actor.is_due_for_gpu(run))
             or (actor.watch is not None and actor.watch.is_due())
-            or (actor.has_maps_in_images and self._have_maps_outrun_image(actor))
+            or ((maps.paths or self._snapshots.open_files.maps) and self._have_maps_outrun_image(actor))
             or (locked.files and (locked.has_changed() or locked.has_let_go()) and actor.has_images_with_replies())
         )
 

@@ -1,5 +1,4 @@
-# Bug K75: open.
-# Symptom: "got ['ActorDiedError', 'ActorDiedError'], expected"
+# Bug K75: fixed.
 """An actor with no pickle has a large map, and a second map of its file or a file object on it. It removes the file,
 and dies later. It should come back, with each way to the file showing what is written by the other."""
 

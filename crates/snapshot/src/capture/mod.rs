@@ -47,6 +47,8 @@ pub struct Options<'a> {
     pub updated_files: Vec<PathBuf>,
     /// One of these comes back as private memory. It must not change until the image has been written.
     pub copied_files: Vec<PathBuf>,
+    /// The inodes of files that have lost their paths, or are about to. Each comes back as one file in memory.
+    pub removed_files: Vec<u64>,
     /// Threads whose names begin so are not restored.
     pub leave_threads: Vec<String>,
     /// Mappings whose paths contain any of these come back as reserved addresses that cannot be read.

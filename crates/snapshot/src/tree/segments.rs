@@ -80,19 +80,24 @@ pub fn copy(tree: &Tree, options: &Options) -> Result<Vec<Segment>, Declined> {
     let (own_memory, own_mappings) = (File::open("/proc/thread-self/mem")?, maps::own()?);
     let members = tree.living.iter().map(|living| (living.memory(), living.mappings(), true));
     for (memory, mappings, is_members) in members.chain([(&own_memory, &own_mappings[..], false)]) {
-        views.extend(mappings.iter().filter(|it| may_be_segment(it) && !is_left(it, options)).map(|it| View {
-            device: it.device,
-            inode: it.inode,
-            name: it.path().into(),
-            is_members,
-            range: it.offset..it.offset + it.range.len() as u64,
-            source: Source::Memory(memory, it.range.start),
-        }));
+        let is_removed = |it: &Mapping| it.is_shared && options.removed_files.contains(&it.inode);
+        views.extend(mappings.iter().filter(|it| (may_be_segment(it) || is_removed(it)) && !is_left(it, options)).map(
+            |it| View {
+                device: it.device,
+                inode: it.inode,
+                name: it.path().into(),
+                is_members,
+                range: it.offset..it.offset + it.range.len() as u64,
+                source: Source::Memory(memory, it.range.start),
+            },
+        ));
     }
     let (mut segments, mut total_bytes) = (Vec::<Segment>::new(), 0);
     for View { device, inode, name, is_members, .. } in &views {
         let is_trees = *is_members || FOR_CHILDREN.iter().any(|kind| name.to_string_lossy().contains(kind));
-        if !is_trees || segments.iter().any(|segment| segment.is(*device, *inode, name)) {
+        if !(is_trees || options.removed_files.contains(inode))
+            || segments.iter().any(|segment| segment.is(*device, *inode, name))
+        {
             continue;
         }
         let (copy, name) = (memfd_create(c"segment", MemfdFlags::CLOEXEC)?.into(), name.clone());
@@ -131,7 +136,8 @@ fn open_views(tree: &Tree, options: &Options) -> io::Result<Vec<View<'static>>> 
     let mut views = Vec::new();
     for number in sys::open_descriptors()?.into_iter().filter(|it| !options.inherit_descriptors.contains(it)) {
         let file = fstat(borrow(number))?;
-        if FileType::from_raw_mode(file.st_mode) != FileType::RegularFile || file.st_nlink > 0 {
+        let has_path = file.st_nlink > 0 && !options.removed_files.contains(&file.st_ino);
+        if FileType::from_raw_mode(file.st_mode) != FileType::RegularFile || has_path {
             continue;
         }
         let name = fs::read_link(format!("/proc/thread-self/fd/{number}"))?;

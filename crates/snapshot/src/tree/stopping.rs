@@ -37,7 +37,8 @@ pub struct Living {
 impl Tree {
     /// What its children have shared with it may outlast them.
     pub fn is_wanted(options: &Options) -> bool {
-        options.carries_children && (ids::has_had_members() || process::has_children())
+        options.carries_children
+            && (ids::has_had_members() || process::has_children() || !options.removed_files.is_empty())
     }
 
     /// The process's other threads must be stopped, since one that waited for a child would be told of its stop.

@@ -29,7 +29,7 @@ from upwell._recording import unrecorded
 from upwell._worker import items, noise, unwinding
 from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import locations, made, outside
+from upwell._worker.inputs import locations, made, maps, outside
 from upwell._worker.snapshots import headers, memory, references, restoring, signals, substitutes
 from upwell._worker.snapshots.held_files import HeldFiles
 from upwell._worker.snapshots.servers import Servers
@@ -269,6 +269,8 @@ class Cuts:
             raise _Replaying("it is being replayed")
         if "numexpr" in sys.modules:
             raise _LeftToHistory("numexpr would take a restored process for a fork")
+        if not self._is_needed and maps.overlapping.is_in_use and self._held.prefers_replay():
+            raise _LeftToHistory("each of its turns would wait for one, for the sake of a map")
         self._is_reserve = self._prefers_replay(changes)
         subject = (
             f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"

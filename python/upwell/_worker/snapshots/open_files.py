@@ -2,7 +2,7 @@
 
 A restored process would find its own later writes in such a file. That does no harm if what it reads there is recorded,
 as it is through a `Handle`. And a file that has no path ends with its process, so it can travel in memory.
-A writable map is held only for an actor that has an image with each reply.
+A writable map is held only between an actor's calls, and a plain one has an image with each reply.
 """
 
 from __future__ import annotations
@@ -24,6 +24,8 @@ from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, Identity, is_database
 
 _IN_MEMORY = "/memfd:"
+_STAND_IN = b"/memfd:shared-stand-in"
+"""What a restore makes of a removed file."""
 _MAX_REMOVED_BYTES = 1 << 30
 """Of a map that travels as memory."""
 _WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ (\S+ \d+) +(.*)$", re.MULTILINE)
@@ -41,18 +43,13 @@ class _File(NamedTuple):
     is_inheritable: bool
 
 
-def unheld(*, but_for_maps: bool) -> str | None:
-    """The path of one that no image can hold, such as a writable map's. A transaction's files are soon free."""
+def unheld() -> str | None:
+    """The path of one that no image can hold. A transaction's files are soon free."""
     named = (it for it in _sort()[1] if it.status.st_nlink and not it.path.endswith("-journal"))
-    mapped = _writable_maps() if but_for_maps else {}
+    mapped = _writable_maps()
     paths = [it.path for it in named if not is_database(it.descriptor) and it.path not in mapped]
     locked = {it.path for it in locked_files.holdable(is_at_reply=True)} if paths else ()
     return next((path for path in paths if path not in locked), None)
-
-
-def has_large_map() -> bool:
-    """A replay would find its own writes there."""
-    return max(_writable_maps().values(), default=0) > maps.MAX_BYTES
 
 
 def _writable_maps() -> dict[str, int]:
@@ -69,18 +66,17 @@ def _writable_maps() -> dict[str, int]:
     return found
 
 
-def _removed_maps(files: list[_File], doomed: list[str]) -> list[_File]:
-    """The descriptors of those that are reached by one map alone, or will be once the `doomed` paths have gone."""
+def _removed_maps(files: list[_File], doomed: list[str]) -> tuple[list[_File], list[_File]]:
+    """The descriptors of those that have no path, or will have none once the `doomed` have gone. First come those that
+    are reached by one map alone, and so may as well be private memory."""
     with io.FileIO("/proc/self/maps") as table:
         regions = _WRITABLE_MAP.findall(table.readall())
-    names, paths = (
-        [os.fsdecode(name) for _, _, file, name in regions if file in _mapped_files],
-        [it.path for it in files],
-    )
-    alone = [
-        it for it in files if names.count(it.path) == paths.count(it.path) == 1 and not handles.find(it.descriptor)
-    ]
-    return [it for it in alone if it.status.st_nlink == (it.path in doomed) and it.status.st_size <= _MAX_REMOVED_BYTES]
+    names = [os.fsdecode(name) for _, _, file, name in regions if file in _mapped_files or _STAND_IN in name]
+    paths = [it.path for it in files]
+    removed = [it for it in files if it.path in names and it.status.st_nlink == (it.path in doomed)]
+    alone = [it for it in removed if names.count(it.path) == paths.count(it.path) == 1]
+    alone = [it for it in alone if not handles.find(it.descriptor) and not it.path.startswith(_IN_MEMORY)]
+    return [it for it in alone if it.status.st_size <= _MAX_REMOVED_BYTES], [it for it in removed if it not in alone]
 
 
 def _opened(access: int) -> list[_File]:
@@ -139,14 +135,16 @@ class OpenFiles:
         self.identities: dict[str, Identity | None] = {}
         self.removed_maps: list[str] = []
         """Those that have no file any more, and travel in it as memory."""
+        self.removed_files: list[int] = []
+        """The inodes of those that travel as files in memory, since they are reached in several ways."""
         self.doomed: list[str] | None = None
         """While an image is taken ahead of a removal or a move: the maps' files that will be gone."""
         self._saved: list[tuple[_File, handles.Handle | None, bytes]] = []
 
     def have_maps_outrun_image(self) -> bool:
-        """Whether a replay from it could find its own writes in a large one, or miss a file that it needs."""
+        """Whether a replay from it could find its own writes in one, or miss a file that it needs."""
         with unrecorded(), native_reads.unseen():
-            return has_large_map() or not self.maps.keys() <= _writable_maps().keys()
+            return bool(self.maps or _writable_maps())
 
     def has_lost_map(self) -> bool:
         """Whether a file that the last image needs is no longer at its path."""
@@ -155,15 +153,18 @@ class OpenFiles:
 
     def before_snapshot(self) -> list[int]:
         actor, (held, others) = process.actor, _sort()
-        removed, self.maps = [], {}
-        if actor and actor.has_maps_in_images and actor.background is None:
+        removed, shared, self.maps = list[_File](), list[_File](), {}
+        if actor and not process.is_script and (maps.paths or any(not it.status.st_nlink for it in (*held, *others))):
+            maps.overlapping.end_views()
             if self.doomed is not None:
                 maps.end_protection()
-            mapped, removed = _writable_maps(), _removed_maps([*held, *others], self.doomed or [])
+            mapped, (removed, shared) = _writable_maps(), _removed_maps([*held, *others], self.doomed or [])
             if thread.run is None or actor.is_replying or self.doomed is not None:
-                self.maps = {path: size for path, size in mapped.items() if all(it.path != path for it in removed)}
+                gone = {it.path for it in (*removed, *shared)}
+                self.maps = {path: size for path, size in mapped.items() if path not in gone}
+        self.removed_files = [it.status.st_ino for it in shared]
         self.identities = {path: Identity.of(path) for path in self.maps}
-        self.removed_maps, held = [it.path for it in removed], [it for it in held if it not in removed]
+        self.removed_maps, held = [it.path for it in removed], [it for it in held if it not in removed + shared]
         held += [it for it in others if it.path in self.maps and not locked_files.locks_of(it.descriptor)]
         for path in self.maps:
             owned.note_map(path)
@@ -171,6 +172,9 @@ class OpenFiles:
         self.paths = [it.path for it in held if it.status.st_nlink]
         self.databases = [it.path for it in held if it.status.st_nlink and is_database(it.descriptor)]
         self._saved += [(it._replace(status=_without_links(it.status)), None, b"") for it in removed]
+        self._saved += [
+            (it._replace(status=_without_links(it.status)), handles.find(it.descriptor), b"") for it in shared
+        ]
         return [it.descriptor for it, _, _ in self._saved]
 
     def after_snapshot(self, *, is_restored: bool) -> None:
@@ -181,7 +185,7 @@ class OpenFiles:
                 other.note_reopening(is_gone=False)
         for file, handle, contents in saved if is_restored else ():
             if not file.status.st_nlink and not fcntl.fcntl(file.descriptor, fcntl.F_GETFL) & os.O_PATH:
-                continue  # It has come back with the children that share it.
+                continue  # It has come back with all that share it.
             try:
                 path = moved.get(file.path) or owned.find(file.path)
                 opened, is_gone = _reopen(file._replace(path=path), contents), False

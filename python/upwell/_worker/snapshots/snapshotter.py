@@ -516,6 +516,7 @@ class Snapshotter:
                 "locked_fds": [it.descriptor for it in self.locked_files.files],
                 "updated_files": [*self.locked_files.reopened(), *self.open_files.maps],
                 "copied_files": self.open_files.removed_maps,
+                "removed_files": self.open_files.removed_files,
                 "copy_ranges": holdings.ranges,
                 "holds_children": True,  # Or else they might wake a thread before it has a session and its files.
                 **exclusions([*left, *holdings.descriptors]),
