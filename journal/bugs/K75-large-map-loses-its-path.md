@@ -30,3 +30,5 @@ So it is for a file that is removed while it is mapped, if it has over 1 GB, two
 
 To let the last two travel as memory all the same was tried. Each map then came back as a private copy, and the file object had an empty file. The actor with two maps still died, and the other answered 0 for 6, in silence.
 So that was taken out. A restore would have to make one new file and point all of them at it. That was not tried, nor was a larger limit.
+
+**The later fix.** A removed file that is reached in several ways now travels as the memory that children share does, and comes back as one file. Every actor with a writable map now has images, and not only one with no pickle.
