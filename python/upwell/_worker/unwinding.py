@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from upwell._worker.overlap.strands import Strand
 
 _PLACE = site_of("where it was unwound")
+_WAS_LAST_TRY = site_of("it was unwound by the last worker")
 _PATIENCE_S = 5.0
 """Native code cannot be made to raise. Once it has had this long, another worker stops the call short of it."""
 _TICK_S = 0.02
@@ -170,7 +171,9 @@ def foresee(performer: Performer, run: Run) -> Halt | None:
     """For a thread that acts for a step which may have run before, and is about to begin again."""
     if run.replaying and (past := recall(_PLACE)):
         halt = halts[run.id] = Halt(performer, run.id, _Place(*past[0][1:]))
-        halt.stops_short, halt.is_echo_due = past[0][0], True
+        halt.stops_short, halt.is_echo_due = past[0][0] or bool(recall(_WAS_LAST_TRY)), True
+        if not halt.stops_short and performer.is_last_unwinding(run.id):
+            halt.stops_short = record(_WAS_LAST_TRY, True)
         return halt
     if not performer.is_to_unwind(run.id):
         return None

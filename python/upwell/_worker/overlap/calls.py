@@ -49,6 +49,8 @@ class Call:
         self.is_over = False
         self.coroutine: Any = None
         """That of its own task, in an async actor."""
+        self.gathered: dict[Any, Any] = {}
+        """The tasks that `asyncio.gather` has made for it, by their coroutines."""
         self.halt: unwinding.Halt | None = None
         self._classes_named: Counter[str] = Counter()
 

@@ -21,6 +21,8 @@ from upwell._worker.overlap.strands import Strand
 from upwell._worker.overlap.transports import Connections, Transport
 
 _WAITS_FOR_EVENTS = asyncio.Event.wait.__code__, asyncio.Condition.wait.__code__
+_DEPTH_OF_GATHER = 3
+"""Beneath `create_task` and `ensure_future`."""
 
 
 class Future(asyncio.Future[Any]):
@@ -80,7 +82,13 @@ class Loop(asyncio.SelectorEventLoop):
         if strand.turns.is_recorded:
             datagrams.follow(self.mailbox)
         super().__init__(self.mailbox)
-        self.set_task_factory(lambda _, coroutine, **options: self.begin(coroutine, self.call, **options))
+        self.set_task_factory(self._make_task)
+
+    def _make_task(self, _loop: object, coroutine: Any, **options: Any) -> Task:
+        task = self.begin(coroutine, self.call, **options)
+        if self.call and sys._getframe(_DEPTH_OF_GATHER).f_code is asyncio.gather.__code__:
+            self.call.gathered[coroutine] = task
+        return task
 
     def time(self) -> float:
         return self._as_before(self.strand.turns.script.now())
@@ -202,6 +210,8 @@ class Acting(Coroutine[Any, Any, Any]):
 
     def _resume(self, method: Callable[[Any], Any], argument: Any) -> Any:
         loop, call = self._loop, self._call
+        if call and unwinding.halts:
+            call.halt = unwinding.halts.get(call.id, call.halt)
         if call and call.halt and self._ends_with(call, call.halt):
             method, argument = self.coroutine.throw, asyncio.CancelledError()
         if call is None or call.is_over:
@@ -221,15 +231,19 @@ class Acting(Coroutine[Any, Any, Any]):
                 if halt and halt.is_due(strand):
                     return self.coroutine.throw(halt.error(None))
             return method(argument)
+        except BaseException:
+            call.gathered.pop(self.coroutine, None)
+            raise
         finally:
             loop.call = strand.halt = None
             call.leave(strand.turns.performer, strand.turns.background)
             strand.enter_background()
 
     def _ends_with(self, call: Call, halt: unwinding.Halt) -> bool:
-        """The last worker that unwinds a call also cancels the tasks that it has started: one may be what crashes."""
+        """A task that `gather` has made is the call's alone. The last worker ends the rest too: one may crash."""
         strand = self._loop.strand
-        if not halt.stops_short or self._has_been_cancelled or self.coroutine is call.coroutine:
+        is_meant = halt.stops_short or self.coroutine in call.gathered
+        if not is_meant or self._has_been_cancelled or self.coroutine is call.coroutine:
             return False
         if not halt.has_raised:
             if not halt.is_due(strand):

@@ -129,6 +129,8 @@ class Loops(Overlap):
         def end(outcome: Outcome) -> None:
             del self._tasks[call.id]
             call.coroutine = None
+            for task in call.gathered.values() if call.halt else ():
+                task.cancel_alone()
             precedence.end(call.id)
             self._end(call, outcome)
             self._cancellable.pop(call.id, None)
@@ -147,7 +149,7 @@ class Loops(Overlap):
                 self._stage.die_of(error)
 
         def begin() -> None:
-            call.coroutine, call.halt = serve(), unwinding.halts.get(call.id)
+            call.coroutine = serve()
             self._tasks[call.id] = loop.begin(call.coroutine, call)
             self._tasks[call.id].add_done_callback(check)
 
