@@ -2,11 +2,11 @@
 //!
 //! Whether a job is on that *shelf* has no meaning, and may differ between two replays of one log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, CallerId, Lsn, Map, TaskId, codec};
+use upwell_protocol::{ActorId, CallerId, GroupId, Lsn, Map, TaskId, codec};
 
 use super::actor::Actor;
 use super::job::Job;
@@ -25,6 +25,9 @@ pub(super) struct Jobs {
     /// The shelved jobs that have been decoded to be read, oldest first.
     #[serde(skip)]
     read: Mutex<VecDeque<TaskId>>,
+    /// The jobs in placement groups, from when they are first asked for.
+    #[serde(skip)]
+    seated: OnceLock<BTreeSet<(GroupId, Option<TaskId>)>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -93,6 +96,9 @@ impl Jobs {
     }
 
     pub fn insert(&mut self, id: TaskId, job: Job) {
+        if let Some((seated, group)) = self.seated.get_mut().zip(job.spec().group()) {
+            seated.insert((group, Some(id)));
+        }
         let is_crowded = self.max_open.is_some_and(|max_open| self.open.len() >= max_open);
         let is_shelved = self.find(id).is_some();
         let is_here = if is_crowded && job.is_untouched_task() && job.spec().group().is_none() {
@@ -105,7 +111,18 @@ impl Jobs {
     }
 
     pub fn remove(&mut self, id: &TaskId) -> Option<Job> {
-        self.open.remove(id).or_else(|| self.take_down(*id))
+        let job = self.open.remove(id).or_else(|| self.take_down(*id))?;
+        if let Some((seated, group)) = self.seated.get_mut().zip(job.spec().group()) {
+            seated.remove(&(group, Some(*id)));
+        }
+        Some(job)
+    }
+
+    /// In order.
+    pub fn in_group(&self, group: GroupId) -> impl Iterator<Item = (TaskId, &Job)> {
+        let list = || self.open.iter().filter_map(|(id, job)| Some((job.spec().group()?, Some(*id)))).collect();
+        let members = self.seated.get_or_init(list).range((group, None)..).take_while(move |(it, _)| *it == group);
+        members.filter_map(|(_, id)| id.map(|id| (id, &self.open[&id])))
     }
 
     /// Every actor, and every task that has left a trace or is in a placement group, among others.

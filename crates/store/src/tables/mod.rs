@@ -342,10 +342,8 @@ impl Tables {
 
     /// Those of one placement group. Any other finds out about its group when it becomes ready.
     pub fn ready_jobs_in(&self, group: GroupId) -> Vec<TaskId> {
-        let members = self.jobs.open().filter(|(_, job)| !job.is_dead() && job.spec().group() == Some(group));
-        let mut ready: Vec<_> = members.map(|(id, _)| *id).filter(|id| !self.lacking.contains_key(id)).collect();
-        ready.sort_unstable();
-        ready
+        let living = self.jobs.in_group(group).filter(|(_, job)| !job.is_dead());
+        living.map(|(id, _)| id).filter(|id| !self.lacking.contains_key(id)).collect()
     }
 
     /// This shard's best guess at where the actor is.
