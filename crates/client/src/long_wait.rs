@@ -4,7 +4,9 @@ use std::mem;
 use std::time::{Duration, Instant};
 
 pub const PART_OBJECTS: usize = 1 << 17;
-/// Between two looks at the whole list, its first part is waited for. This is how long, for each part that there is.
+/// Other programs' requests wait for each part. A step keeps to the longer ones, which old histories have.
+const DRIVERS_PART_OBJECTS: usize = 1 << 13;
+/// Between two looks at the whole list, its first part is waited for. This is how long, for each [`PART_OBJECTS`].
 const PATIENCE_PER_PART: Duration = Duration::from_millis(500);
 
 /// What is left of a timeout.
@@ -19,8 +21,13 @@ impl Budget {
         Budget { left: timeout, counted_at: may_read_clock.then(Instant::now) }
     }
 
-    /// How long the next look at so many parts may wait, unless the time is up. `lapsed` is what the last one waited in vain.
-    fn patience(&mut self, parts: usize, lapsed: Duration) -> Option<Duration> {
+    fn part_objects(&self) -> usize {
+        if self.counted_at.is_some() { DRIVERS_PART_OBJECTS } else { PART_OBJECTS }
+    }
+
+    /// How long the next look at so many objects may wait, unless the time is up. `lapsed` is what the last one waited in vain.
+    fn patience(&mut self, objects: usize, lapsed: Duration) -> Option<Duration> {
+        let parts = objects.div_ceil(PART_OBJECTS);
         let spent = self.counted_at.as_mut().map_or(lapsed, |at| mem::replace(at, Instant::now()).elapsed());
         self.left = self.left.map(|left| left.saturating_sub(spent));
         Some((PATIENCE_PER_PART * parts as u32).min(self.left.unwrap_or(Duration::MAX))).filter(|it| !it.is_zero())
@@ -34,23 +41,30 @@ pub fn get_in_parts<T, V, E>(
     is_error: impl Fn(&V) -> bool,
     mut get: impl FnMut(&[T], Duration) -> Result<Option<Vec<V>>, E>,
 ) -> Result<Option<Vec<V>>, E> {
-    let mut parts: Vec<_> = objects.chunks(PART_OBJECTS).map(|part| (part, None)).collect();
-    let mut patience = Duration::ZERO;
+    let mut parts: Vec<_> = objects.chunks(budget.part_objects()).map(|part| (part, None)).collect();
+    let (mut patience, mut lacking) = (Duration::ZERO, objects.len());
     loop {
-        let (mut lapsed, mut pending) = (Duration::ZERO, 0);
+        let mut lapsed = Duration::ZERO;
         for (part, got) in parts.iter_mut().filter(|(_, got)| got.is_none()) {
             let timeout = mem::take(&mut patience);
             match get(part, timeout)? {
                 Some(mut values) => match values.iter().position(&is_error) {
                     Some(error) => return Ok(Some(vec![values.swap_remove(error)])),
-                    None => *got = Some(values),
+                    None => {
+                        (*got, lacking) = (Some(values), lacking - part.len());
+                        // A driver does not look at the rest for as long as its parts keep coming.
+                        if budget.counted_at.is_some() && !timeout.is_zero() {
+                            patience = budget.patience(lacking, lapsed).unwrap_or_default();
+                        }
+                    }
                 },
-                None => (lapsed, pending) = (lapsed + timeout, pending + 1),
+                None => lapsed += timeout,
             }
         }
-        if pending == 0 {
+        if lacking == 0 {
             return Ok(Some(parts.into_iter().filter_map(|(_, got)| got).flatten().collect()));
         }
+        let pending = parts.iter().filter(|(_, got)| got.is_none()).count() * budget.part_objects();
         let Some(next) = budget.patience(pending, lapsed) else { return Ok(None) };
         patience = next;
     }
@@ -69,7 +83,7 @@ pub fn wait_in_parts<T: Copy, E>(
     loop {
         let pending: Vec<_> = (0..objects.len()).filter(|index| !is_ready[*index]).collect();
         let mut lapsed = Duration::ZERO;
-        for part in pending.chunks(PART_OBJECTS) {
+        for part in pending.chunks(budget.part_objects()) {
             let (wanted, timeout) = (lacking.min(part.len()), mem::take(&mut patience));
             if wanted == 0 {
                 break;
@@ -82,7 +96,7 @@ pub fn wait_in_parts<T: Copy, E>(
             lacking -= ready.len();
             ready.into_iter().for_each(|index| is_ready[part[index as usize]] = true);
         }
-        let Some(next) = budget.patience(pending.len().div_ceil(PART_OBJECTS), lapsed).filter(|_| lacking > 0) else {
+        let Some(next) = budget.patience(pending.len(), lapsed).filter(|_| lacking > 0) else {
             return Ok((0..).zip(is_ready).filter_map(|(index, is_ready)| is_ready.then_some(index)).collect());
         };
         patience = next;
@@ -127,6 +141,18 @@ mod tests {
         assert_eq!(get(&objects), None);
         objects[LENGTH - 1] = error;
         assert_eq!(get(&objects), Some(vec![error]));
+    }
+
+    #[test]
+    fn a_driver_whose_values_keep_coming_asks_for_each_only_twice() {
+        let mut asked = 0;
+        let get = |part: &[u8], timeout: Duration| {
+            assert!(part.len() <= DRIVERS_PART_OBJECTS);
+            asked += part.len();
+            Ok::<_, ()>((!timeout.is_zero()).then(|| part.to_vec()))
+        };
+        assert_eq!(get_in_parts(&vec![7; LENGTH], Budget::new(None, true), |_| false, get), Ok(Some(vec![7; LENGTH])));
+        assert_eq!(asked, 2 * LENGTH);
     }
 
     #[test]

@@ -167,7 +167,7 @@ impl Reads {
             && timeout.is_none()
             && objects.iter().any(|id| ledger.tables().objects().is_error(*id));
         let lacking = if has_failed { 0 } else { count.saturating_sub(objects.len() - pending.len()) };
-        if lacking > 0 {
+        if lacking > 0 && timeout != Some(Duration::ZERO) {
             pending.into_iter().for_each(|object| ledger.park(object, Waiter::Read(id)));
         }
         let timeout_at = timeout.map(|timeout| cx.now + timeout);
