@@ -38,6 +38,22 @@ A request of the image's writer could also overtake a held `put` that it named. 
 At first every task that had used `unrecorded` got cuts. But the documents tell users to read passwords there, and a cut has all of memory: [X97](bugs/X97-secret-in-a-savepoint.md)'s program failed.
 Now the net watches the block. A task is saved only if that made no system call but for clocks, sleeps and memory, or if it says `saves=True`. What a program forbids us to store cannot be recovered.
 
+## Where a cut's time goes
+
+Medians of 200 empty calls on three nodes, at a load of 50 to 70, where even a plain call took 6.5 ms. One run each, so only the proportions mean anything.
+
+| ms a call | Before | Now |
+|---|---|---|
+| A plain actor | 7.0 | 6.5 |
+| An async one with turns alone | 6.3 | 10 |
+| With cuts | 15 | 18 |
+| A threaded one with cuts | 18 | 17 |
+| A plain one that calls `id` | 167 | 35 |
+
+Of a cut's 12.6 ms, comparing 1,100 pages took 4.1, releasing the threads 3.0, sending 1.6, the survey 1.2, stopping 0.3, and Python and packing the rest. `perf` showed no function above 8%.
+Listing descriptors natively took that part from 1.2 ms to 0.7. It also gives up the interpreter less often, and a call beside a busy loop went from 93 ms to 55 and 61. Nothing else was won.
+So turns are the cheaper wherever they are right. But nothing shows when a library's threads have raced, so both stay.
+
 ## Left
 
 A request that was in flight at a reserve cut is made again if it is httpx's. Any other raises its client's connection error. A thread that was between a change's save and the change itself, as another's output was cut, may make it twice. Submitted scripts have no cuts.
