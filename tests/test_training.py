@@ -49,6 +49,10 @@ def test_answers_are_right_and_every_call_is_timed_without_a_fault(declaration):
     assert result["tasks_placed_locally"] is not None
 
 
+def test_answers_are_right_through_a_death_that_comes_after_several_checkpoints():
+    assert train("--seconds=20", "--kill=any")["fault"]
+
+
 def test_no_task_or_actor_of_the_job_takes_a_cut(monkeypatch, tmp_path):
     def threads_of_job():
         for process in Path("/proc").glob("[0-9]*"):
