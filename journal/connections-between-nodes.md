@@ -14,3 +14,15 @@ The event loop must never be held up by a stranger, a handshake or a large blob.
 
 The first version hung on shutdown in most tests. It posted "stop" to the door and closed the waker before joining
 the thread, and closing an eventfd withdraws its pending event from `epoll`.
+
+## The provider that rustls has deprecated
+
+rustls has deprecated its provider on `ring`, for one reason: it has no post-quantum key exchange. `aws-lc-rs` was tried in its place. That takes only the features `aws_lc_rs` and `prefer-post-quantum`, and the same names under another crate.
+
+| | `ring` | `aws-lc-rs` |
+|---|---|---|
+| Processor time for `init`, five runs each on a busy machine | 16 to 24 ms | 43 to 63 ms |
+| The library, which every image holds | 20.8 MB | 23.4 MB |
+
+Other changes lay between the two builds in each row, so both differences are upper bounds. The time is probably its own gathering of entropy, which `AWS_LC_SYS_NO_JITTER_ENTROPY` leaves out. That build was not timed.
+The link's tests passed with it. In one of about 120 other tests a new cluster never answered its first call, for a reason that was not found, and the portable wheel was not built. So `ring` stays for now.
