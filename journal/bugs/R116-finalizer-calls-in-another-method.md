@@ -23,3 +23,5 @@ To submit at once, outside the history, would repeat the call after a second dea
 
 **Third fix.** Where an actor takes turns, a finalizer's call enters no history. Its digest is noted among the turns, and a replay leaves out one call for each note, whenever its collector comes to them (`_worker/overlap/finalizing.py`).
 The note is what keeps a second death from repeating it. `finalizer_calls_elsewhere_beside_a_thread.py` collects at other places in each of two replays.
+
+On Python 3.14 the first program still failed, four times of four: a plain actor's collector ran just as it came back from a reply's savepoint, still inside the answered call. The collector of such an actor now waits from that savepoint until its next call.

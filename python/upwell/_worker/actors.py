@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import gc
 import inspect
 import signal
 import threading
@@ -76,7 +77,7 @@ class HostedActor:
         """One has made a call while the collector ran."""
         self._held_calls = finalizers.HeldCalls()
         self.uses_gpu = gpus.is_in_use()
-        self._must_report_restart = False
+        self._must_report_restart = self._has_paused_collector = False
         self.midway: Midway | None = None
         """The rest of the call in which its savepoint was taken, until that is run."""
         self.id = order.actor_id
@@ -184,6 +185,8 @@ class HostedActor:
         return run_hooks() if is_on_loop else complete(run_hooks())
 
     def method(self, name: str) -> Callable[..., Any]:
+        if self._has_paused_collector:
+            self._resume_collector()
         if name == _HOOKS:
             return self._run_hooks
         if self._must_report_restart and name != "__ray_terminate__":
@@ -194,6 +197,10 @@ class HostedActor:
     def is_being_rebuilt(self) -> bool:
         """By its constructor or from a pickle, after a failure."""
         return self.recovered and self._instance is None
+
+    def _resume_collector(self) -> None:
+        self._has_paused_collector = False
+        gc.enable()
 
     def keeps_no_history(self) -> bool:
         return hasattr(self, "settings") and self.settings.keeps_no_history
@@ -303,6 +310,9 @@ class HostedActor:
             return None
         if self.background is None:
             self.is_replying = True
+            if self.has_finalizers and gc.isenabled():  # A call between this image and the next would be made again.
+                self._has_paused_collector = True
+                gc.disable()
             try:
                 if self._stage.snapshots.with_reply(run):
                     if self._stage.snapshots.locked_files.files:
@@ -310,6 +320,8 @@ class HostedActor:
                     return None
             finally:
                 self.is_replying = False
+            if self._has_paused_collector:
+                self._resume_collector()
         return None if self.settings.checkpoint == "snapshot" else self.save()
 
     @excused
@@ -381,6 +393,8 @@ class HostedActor:
     def note_restored(self, past: list[Any]) -> None:
         """This process has come back from an image."""
         self.recovered = True
+        if self.background is None and not self.has_finalizers:
+            self._held_calls.note_restored()
         self.background.turns.come_back(past) if self.background else self._past.extend(past)
 
     def _watch_replies(self) -> None:

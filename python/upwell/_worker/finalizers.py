@@ -50,6 +50,11 @@ class HeldCalls:
             call()
         return True
 
+    def note_restored(self) -> None:
+        """From a savepoint, which may be in a call that has been answered."""
+        if self._on_collection not in gc.callbacks:
+            gc.callbacks.append(self._on_collection)
+
     def _on_collection(self, phase: str, _info: object) -> None:
         if not (thread.run and thread.run.finished):
             return
