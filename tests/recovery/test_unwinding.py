@@ -284,8 +284,11 @@ def test_a_call_that_has_ended_another_actor_is_not_undone(tmp_path, checkpoint,
 def test_a_cancelled_task_that_loses_its_worker_cleans_up_to_the_end(tmp_path, variables, when):
     @remote(num_cpus=0, max_calls=1, runtime_env={"env_vars": variables})
     def work(book):
-        get(book.add.remote(os.getpid(), "begin"))
+        if when == "begin":
+            get(book.add.remote(os.getpid(), "begin"))
         try:
+            if when == "rollback":
+                get(book.add.remote(os.getpid(), "begin"))
             time.sleep(600)
         except KeyboardInterrupt:
             get(book.add.remote("rollback"))
@@ -299,8 +302,6 @@ def test_a_cancelled_task_that_loses_its_worker_cleans_up_to_the_end(tmp_path, v
     pid = until(lambda: get(book.add.remote()))[0]
     if when == "begin":
         os.kill(pid, signal.SIGSTOP)
-    else:
-        until(lambda: "sleep" in open(f"/proc/{pid}/wchan").read())  # noqa: SIM115
     upwell.cancel(task, recursive=False)
     until(lambda: when in get(book.add.remote()))
     os.kill(pid, signal.SIGKILL)
