@@ -215,19 +215,21 @@ fn bind(socket: &OwnedFd, kind: SocketType, own: &Address, folder: &Path) -> io:
         Address::Path(_, None) => return Ok(bind_to_no_name(socket)?),
         Address::Path(path, Some(mode)) => {
             let path = folder.join(OsStr::from_bytes(path));
-            // The folder that it was in may have been what kept others from it.
-            path.parent().map_or(Ok(()), |folder| fs::DirBuilder::new().recursive(true).mode(0o700).create(folder))?;
             // The file is made with no more than this, so it is never open to others.
             rustix::fs::fchmod(socket, rustix::fs::Mode::from_bits_retain(*mode))?;
             file = Some((path, *mode));
         }
     }
     while let Err(error) = net::bind(socket, &address) {
-        if error != Errno::ADDRINUSE || Instant::now() > deadline {
+        if ![Errno::ADDRINUSE, Errno::NOENT].contains(&error) || Instant::now() > deadline {
             return Err(error.into());
         }
         match &file {
-            Some((path, _)) if is_abandoned(path, &address)? => fs::remove_file(path)?,
+            // The folder that it was in may have been what kept others from it. Its last owner may only now remove it.
+            Some((path, _)) if error == Errno::NOENT => path
+                .parent()
+                .map_or(Ok(()), |folder| fs::DirBuilder::new().recursive(true).mode(0o700).create(folder))?,
+            Some((path, _)) if is_abandoned(path, &address)? => _ = fs::remove_file(path),
             _ => thread::sleep(BIND_RETRY),
         }
     }

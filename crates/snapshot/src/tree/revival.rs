@@ -117,11 +117,14 @@ impl Drop for Revived {
 }
 
 impl Revival<'_> {
+    /// But for those of a process that has forked in order to restore its own image.
     pub fn await_predecessors(members: &[Member]) {
         let deadline = Instant::now() + PREDECESSOR_PATIENCE;
         let lives = |member: &Member| {
             Status::of(member.id).is_ok_and(|it| {
-                it.started_ticks == member.started_ticks && it.ending.is_none() && it.parent != member.parent
+                it.started_ticks == member.started_ticks
+                    && it.ending.is_none()
+                    && it.parent as u32 != std::os::unix::process::parent_id()
             })
         };
         while members.iter().any(lives) && Instant::now() < deadline {
