@@ -54,7 +54,7 @@ def install() -> None:
 
     for module in os, posix:
         vars(module).update(system=system)
-    os.register_at_fork(before=_note_start)
+    os.register_at_fork(before=_note_start, after_in_parent=Forks.note)
     when_imported("subprocess", _adapt)
     when_imported("asyncio.base_subprocess", _adapt_transports)
 
@@ -88,6 +88,24 @@ def _release_unkept() -> None:
             if name := _names.pop(number, None):
                 Leftovers.release_as(number, name)
     Leftovers.release_all_but(list(_running))
+
+
+class Forks:
+    """A delta would have all of a new fork's pages, where an image stores them once with its parent's."""
+
+    _count = 0
+
+    def __init__(self) -> None:
+        self._seen = Forks._count
+
+    @staticmethod
+    def note() -> None:
+        Forks._count += 1
+
+    def call_for_base(self) -> bool:
+        """Since this was last asked."""
+        seen, self._seen = self._seen, Forks._count
+        return seen != self._seen and has_children()
 
 
 class _Snapshots:

@@ -30,6 +30,7 @@ from upwell._worker import items, noise, unwinding
 from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, maps, outside
+from upwell._worker.leftovers import Forks
 from upwell._worker.snapshots import headers, memory, references, restoring, signals, substitutes
 from upwell._worker.snapshots.held_files import HeldFiles
 from upwell._worker.snapshots.servers import Servers
@@ -89,7 +90,7 @@ class Cuts:
         """The one that is running."""
         self._attachment: Attachment | None = None
         """Of the job whose outputs wait for cuts."""
-        self._cutter = Cutter()
+        self._cutter, self._forks = Cutter(), Forks()
         self._servers: Servers | None = None
         self._bases = references.ChainBases(session)
         self._reference = b""
@@ -276,7 +277,11 @@ class Cuts:
             f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"
         )
         header = headers.header_of(subject, [], substitutes.wanted({}, []), lists_made=True, files=own_files.save())
-        is_long = self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES) or self._links > _MAX_LINKS
+        is_long = (
+            self._forks.call_for_base()
+            or self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES)
+            or self._links > _MAX_LINKS
+        )
         if has_chain and self._cutter.has_base and not is_long:
             self._send_delta(header, changes)
         else:

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _errors, _native
 from upwell._worker.inputs import made
+from upwell._worker.leftovers import Forks
 from upwell._worker.snapshots import references
 from upwell._worker.snapshots.deltas import Deltas, Taken
 from upwell._worker.snapshots.machines import Machines, Needs
@@ -94,7 +95,7 @@ class Writing:
         self._session = session
         self._capturer = capturer
         self._reference: Stored | None = None
-        self._deltas = Deltas([])
+        self._deltas, self._forks = Deltas([]), Forks()
         self._is_first = True
         self._is_sent = False
         self._tried = b""
@@ -108,7 +109,8 @@ class Writing:
 
     def capture(self, cutter: Cutter | None, options: Any, *, may_await_reference: bool) -> Forked | Taken | Resumed:
         """Takes a delta if it can. `options` are those of `capture_image`."""
-        if cutter and self.base and self._deltas.have_outgrown(cutter, self.base.image):
+        has_forked = self._forks.call_for_base()
+        if cutter and self.base and (has_forked or self._deltas.have_outgrown(cutter, self.base.image)):
             cutter.end()
             self._give_up_base(self.base)
         earlier = [it.image for it in (self.base, self._reference) if it] if self.base else []
