@@ -31,3 +31,32 @@ The worker itself keeps its real ID, as before. Its waits are replaced from the 
 - **That a delta needs what its image did.** They listed their files in other orders, so every delta was thrown away for a new image, and a call took 300 to 1,100 ms.
 - **That an unnamed socket has no address.** It was read as an empty abstract one, and the second child could not bind it.
 
+- **That a child's clock could be left to jump.** On a machine that was started later its timers would stall for days. The translator now puts its monotonic clock ahead, and its deadlines back. Only then does a reading cost a system call.
+- **That a delta would do for a new fork.** It had all of its pages, 18 MB for a pool of two, where an image had 4. A fork now begins a new base.
+- **That only saving more could not make anything wrong.** See [K670](bugs/K670-children-had-no-checkpoint.md) for a child that ends after a savepoint. And a savepoint taken while wandb's service was starting led a replay,
+  it seems, to connect before the restored one listened. A long step now takes none for 10 s after it has started a child.
+
+## What it costs
+
+One run each, of five calls between kills of the worker, on one node of a machine with 32 cores and a load of 60 to 100. Each reply waits for a delta.
+
+| Actor with | A call, ms | Before, ms | The first call after a kill, ms |
+|---|---|---|---|
+| A shell and its Python, by pipes | 24 to 48 | 4 | 530 to 560 |
+| A pool of two | 41 to 89 | 32 | |
+| An `AsyncVectorEnv` of three | 71 to 119 | 11 | 890 to 910 |
+| A `DataLoader` with two workers | 104 to 213 | 13 | 3,500 to 3,800 |
+| An offline wandb run | 76 to 310 | 4 | 980 to 1,140 |
+| HalfCheetah, rendered by Mesa's EGL, with no child | 39 to 579 | | 1,310 to 1,330 |
+
+The figures for before are of like programs in other runs. Of the environments' pause of 35 to 68 ms, about half is stopping and asking the children, which takes two wake-ups for each of a dozen calls. To make those in one run has not been tried.
+
+**Why each such reply is saved.** `Popen`'s streams and a pool's results are recorded, but what the child draws is not. An unseeded simulator behind a pipe came back with another state in all three kinds of job that were tried, and is now right in five
+(`python -m chaos.ordinary --libraries 'UnseededSimulator-*-storm'`). To save only now and then would catch most seeds, and be wrong in silence for the rest.
+
+Mesa needed only its index of compiled shaders, which it shares with other processes, to come back as private memory.
+
+## Not done
+
+- Nothing catches a child's system calls. So its writes since the last snapshot are [made again](bugs/F11-children-run-again.md), and a file that it has made and closed [may stay on a lost disk](bugs/K671-what-a-tree-leaves-out.md).
+- Only glibc 2.36 and one Go program have been restored. The forms for glibc 2.41 and for musl are from their sources, or assumed.

@@ -11,4 +11,4 @@ A new folder for each life would have had `wandb sync` send the early steps twic
 
 **Test.** `tests/bugs/files/wandb_run_is_left_empty.py`, with wandb 0.32.
 
-**Cost.** Such a job has [no image](../cuts.md#children-not-built), so all its calls are kept and replayed. Online runs were not tried. A version of wandb without `set_sync_dir_suffix` is not adapted.
+**Cost.** Until [images held children](../process-trees.md), all of such a job's calls were kept and replayed. The adapter stays for a job that has none. Online runs were not tried. A version of wandb without `set_sync_dir_suffix` is not adapted.

@@ -309,6 +309,7 @@ def test_a_server_that_is_a_child_is_started_again_and_sent_the_same(testbed):
 
 def test_a_pipeline_of_children_is_replayed(testbed):
     def work():
+        os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "off"  # A savepoint would hold them, and nothing would be replayed.
         first = subprocess.Popen(["seq", "100000"], stdout=subprocess.PIPE)
         count = subprocess.check_output(["wc", "-l"], stdin=first.stdout)
         sorter = subprocess.Popen(["sort", "-R"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
