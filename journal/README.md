@@ -238,6 +238,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor.
 - [K400](bugs/K400-gaps-in-the-first-upgrade.md): two gaps in the upgrade from the first release.
 - [K670](bugs/K670-children-had-no-checkpoint.md): an actor with a child process had no checkpoint.
+- [K671](bugs/K671-what-a-tree-leaves-out.md): what a snapshot of child processes leaves out.
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
