@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
 
 use crate::capture::written_pages;
@@ -80,10 +80,17 @@ pub fn start(wanted: Tracking) -> Tracking {
     }
 }
 
+/// It stays open, and a program may count on a low number that it has closed being free.
+fn out_of_the_way(descriptor: OwnedFd) -> OwnedFd {
+    const FIRST_NUMBER: RawFd = 256;
+    rustix::io::fcntl_dupfd_cloexec(&descriptor, FIRST_NUMBER).unwrap_or(descriptor)
+}
+
 fn open() -> io::Result<()> {
     // SAFETY: the first makes a descriptor, and the second reads and writes three words.
     unsafe {
         let number = syscall(libc::SYS_userfaultfd, [libc::O_CLOEXEC as usize | UFFD_USER_MODE_ONLY])? as RawFd;
+        let number = out_of_the_way(OwnedFd::from_raw_fd(number)).into_raw_fd();
         INODE.store(rustix::fs::fstat(borrow(number))?.st_ino, SeqCst);
         DESCRIPTOR.store(number, SeqCst);
         control(number, UFFDIO_API, &mut [UFFD_API, UFFD_FEATURE_WP_ASYNC, 0]).map(drop).inspect_err(|_| stop())
@@ -96,7 +103,7 @@ pub fn start_in(member: &Living) {
         let faults = member.open(libc::SYS_userfaultfd, &[libc::O_CLOEXEC as usize | UFFD_USER_MODE_ONLY])?;
         // SAFETY: it reads and writes three words.
         unsafe { control(faults.as_raw_fd(), UFFDIO_API, &mut [UFFD_API, UFFD_FEATURE_WP_ASYNC, 0]) }?;
-        ids::set_watch(member.slot, faults);
+        ids::set_watch(member.slot, out_of_the_way(faults));
         Ok(())
     };
     if descriptor().is_some() && ids::watch_of(member.slot).is_none() {
