@@ -105,6 +105,12 @@ def trap_termination() -> None:
 def free_memory_bytes() -> int:
     """Of the machine or of a control group that this process is in, whichever has the least."""
 
+def release_memory() -> None:
+    """Gives back at once what the engine has freed."""
+
+def disk_file() -> int:
+    """A nameless temporary file that is not in memory."""
+
 def die_with_parent() -> None:
     """PR_SET_PDEATHSIG with SIGKILL."""
 
@@ -1415,7 +1421,7 @@ def is_library_of_image(requirements: bytes, library: os.PathLike[str], copy: os
 def keep_spare_libraries(requirements: bytes) -> None:
     """Copies the image's libraries, so that this machine can still restore it once they have been upgraded."""
 
-def try_image(images: Sequence[Buffer], deltas: Sequence[Buffer] = ()) -> float:
+def try_image(images: Sequence[Buffer], deltas: Sequence[Buffer] = (), *, is_on_disk: bool = False) -> float:
     """Restores the first image in a fork, which ends before its own code would run. Gives the CPU seconds taken."""
 
 def restore_image(

@@ -5,6 +5,7 @@ use std::{io, thread};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use upwell_link::frame::CHUNK_BYTES;
 use upwell_protocol::session::Op;
 use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, Value};
 use upwell_session::{Confirmation, Made, Program, Purpose, Role, Staged};
@@ -16,6 +17,9 @@ use crate::threads::waiters::Want;
 use crate::transport::memory::Memory;
 use crate::values::payload::ERROR_TAG;
 use crate::{Error, Host, Outgoing};
+
+/// A worker makes no copy of a larger blob for which there is no shared memory. It never has to send one again.
+const STREAMED_BYTES: usize = 8 << 20;
 
 /// Hashing more than this takes long enough to let the host's other threads run.
 const LONG_HASH_BYTES: usize = 1 << 20;
@@ -75,6 +79,13 @@ impl Author {
         state.staged.retain(|staged| waited.is_ok() || *staged != blob.id);
         drop(state);
         waited?;
+        let is_granted = matches!(allocation, Some(Allocation::Granted { .. }));
+        if !is_granted && self.role == Role::Worker && size_bytes > STREAMED_BYTES {
+            let rest = self.send_all_but_the_end(host, blob, payload);
+            self.exchange.lock()?.staged.retain(|staged| rest.is_ok() || *staged != blob.id);
+            blobs.push(Staged { id: blob.id, placed_in: None, bytes: Some(rest?) });
+            return Ok(Value { body: Body::Blob(blob), refs, is_error });
+        }
         blobs.push(host.block(|| {
             let (Some((memory, connection)), Some(Allocation::Granted { offset })) = (memory, allocation) else {
                 return Ok(Staged { id: blob.id, placed_in: None, bytes: Some(payload.to_bytes()) });
@@ -85,6 +96,20 @@ impl Author {
             Ok::<_, Error>(Staged { id: blob.id, placed_in: Some(connection), bytes })
         })?);
         Ok(Value { body: Body::Blob(blob), refs, is_error })
+    }
+
+    /// As fast as the node reads it. Returns the end, which goes with the request, or else the blob would be swept away.
+    fn send_all_but_the_end(&self, host: &impl Host, blob: Blob, payload: &Outgoing) -> Result<Bytes, Error> {
+        payload.with_pieces(|pieces| {
+            let mut parts = pieces.iter().flat_map(|piece| piece.chunks(CHUNK_BYTES)).map(Bytes::copy_from_slice);
+            let end = parts.next_back().unwrap_or_default();
+            for part in parts {
+                let mut state = self.exchange.wait(host, Want::Written, None)?;
+                state.connection.iter_mut().for_each(|connection| connection.outbox.push_part(blob, part.clone()));
+                state.flush();
+            }
+            Ok(end)
+        })
     }
 
     /// Sends a submission or a put, and learns its true ID. The caller takes its refs, and then calls

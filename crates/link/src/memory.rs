@@ -3,8 +3,9 @@
 //! Slurm, systemd and containers each put a process in a group of their own making, of version 1 or 2. Every group above
 //! that may have a limit too.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::{env, io};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
@@ -39,6 +40,20 @@ pub fn kills() -> Option<u64> {
 /// It counts threads too.
 pub fn process_limit() -> Option<u64> {
     groups(Path::new("/"), "pids").into_iter().filter_map(|group| number(&group.join("pids.max"))).min()
+}
+
+/// A nameless file for what memory has no room for.
+pub fn disk_file_in(folder: &Path) -> io::Result<File> {
+    let file = tempfile::tempfile_in(folder)?;
+    match rustix::fs::fstatfs(&file)?.f_type {
+        libc::TMPFS_MAGIC => Err(io::Error::other(format!("{} is in memory itself", folder.display()))),
+        _ => Ok(file),
+    }
+}
+
+/// The same, in a temporary folder. The usual one is often in memory.
+pub fn disk_file() -> io::Result<File> {
+    disk_file_in(&env::temp_dir()).or_else(|_| disk_file_in(Path::new("/var/tmp")))
 }
 
 fn usages(root: &Path) -> impl Iterator<Item = Usage> {

@@ -64,6 +64,7 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
             "cache_mappings" => options.cache_mappings = value.extract()?,
             "copy_ranges" => options.copy_ranges = ranges(value.extract()?),
             "unchanged_ranges" => options.unchanged_ranges = ranges(value.extract()?),
+            "max_delta_bytes" => options.max_delta_bytes = value.extract()?,
             "awaits_reference" => options.awaits_reference = value.extract()?,
             "carried_sockets" => options.carried_sockets = value.extract()?,
             "holds_children" => options.holds_children = value.extract()?,
@@ -266,12 +267,13 @@ pub fn keep_spare_libraries(py: Python, requirements: &[u8]) -> PyResult<()> {
 }
 
 #[pyfunction]
-#[pyo3(signature = (images, deltas = vec![]))]
-pub fn try_image(py: Python, images: Vec<Bound<PyAny>>, deltas: Vec<Bound<PyAny>>) -> PyResult<f64> {
+#[pyo3(signature = (images, deltas = vec![], *, is_on_disk = false))]
+pub fn try_image(py: Python, images: Vec<Bound<PyAny>>, deltas: Vec<Bound<PyAny>>, is_on_disk: bool) -> PyResult<f64> {
+    let swap = exempt(|| is_on_disk.then(upwell_link::memory::disk_file)).transpose()?;
     let (images, deltas) = (Buffers::of(&images)?, Buffers::of(&deltas)?);
     // SAFETY: images come from the cluster, as the code that a worker runs does.
-    let trial =
-        exempt(|| unsafe { upwell_snapshot::try_restore(&images.slices(), &deltas.slices()) }).map_err(refused)?;
+    let trial = exempt(|| unsafe { upwell_snapshot::try_restore(&images.slices(), &deltas.slices(), swap.as_ref()) })
+        .map_err(refused)?;
     // Only now may other threads go on. One that had closed a locked file could not have opened it again.
     py.detach(|| trial.wait()).map(|cpu| cpu.as_secs_f64()).map_err(refused)
 }

@@ -38,6 +38,7 @@ static ALLOCATOR: upwell_snapshot::Allocator<upwell_runtime::Allocator> =
 // The open session is found through a global that only the interpreter's lock keeps a fork away from.
 #[pymodule(gil_used = true)]
 mod _native {
+    use std::os::fd::{IntoRawFd, RawFd};
     use std::{ffi::OsString, io, path::PathBuf};
 
     use pyo3::{exceptions::PyConnectionError, prelude::*};
@@ -118,6 +119,16 @@ mod _native {
     #[pyfunction]
     fn free_memory_bytes() -> u64 {
         upwell_link::memory::usage().map_or(u64::MAX, |usage| usage.free_bytes())
+    }
+
+    #[pyfunction]
+    fn release_memory() {
+        upwell_runtime::Allocator::collect(true);
+    }
+
+    #[pyfunction]
+    fn disk_file() -> io::Result<RawFd> {
+        upwell_link::memory::disk_file().map(IntoRawFd::into_raw_fd)
     }
 
     #[pyfunction]

@@ -6,7 +6,7 @@ use std::{io, mem};
 use bytes::Bytes;
 use upwell_link::frame::{self, CHUNK_BYTES};
 use upwell_protocol::wire::{Chunk, ClientFrame};
-use upwell_protocol::{BlobId, INLINE_LIMIT_BYTES};
+use upwell_protocol::{Blob, BlobId, INLINE_LIMIT_BYTES, Map};
 
 /// Enough for anything that is inline, and what may have been ahead of it.
 const ERASED_BYTES: usize = 2 * INLINE_LIMIT_BYTES;
@@ -20,6 +20,8 @@ pub struct Outbox {
     blobs: VecDeque<(Vec<u8>, Chunk)>,
     /// The frames after the last blob.
     tail: Vec<u8>,
+    /// How much has gone ahead of each blob that is sent in parts.
+    begun: Map<BlobId, u64>,
 }
 
 impl Outbox {
@@ -27,9 +29,17 @@ impl Outbox {
         frame::encode_into(frame, &mut self.tail);
     }
 
+    /// The next part of a blob, which [`Outbox::push_blob`] is to end.
+    pub fn push_part(&mut self, Blob { id: blob, size_bytes, .. }: Blob, bytes: Bytes) {
+        let sent_bytes = self.begun.entry(blob).or_default();
+        let offset = mem::replace(sent_bytes, *sent_bytes + bytes.len() as u64);
+        self.push(&ClientFrame::Chunk(Chunk { blob, size_bytes, offset, bytes }));
+    }
+
     pub fn push_blob(&mut self, blob: BlobId, bytes: Bytes) {
-        let whole = Chunk { blob, size_bytes: bytes.len() as u64, offset: 0, bytes };
-        self.blobs.push_back((mem::take(&mut self.tail), whole));
+        let offset = self.begun.remove(&blob).unwrap_or(0);
+        let rest = Chunk { blob, size_bytes: offset + bytes.len() as u64, offset, bytes };
+        self.blobs.push_back((mem::take(&mut self.tail), rest));
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -210,8 +210,13 @@ impl Store {
 
     /// The same, for a blob that no client here may ever read. So it leaves the workers their memory.
     pub fn room_for_copy(&self, size_bytes: u64) -> io::Result<Buffer> {
-        let is_affordable = size_bytes <= SMALL_LIMIT_BYTES || memory::can_spare(size_bytes);
-        if is_affordable { self.any_room(size_bytes) } else { Buffer::private(size_bytes) }
+        if self.can_afford(size_bytes) { self.any_room(size_bytes) } else { Buffer::private(size_bytes) }
+    }
+
+    /// Whether the machine could spare the shared memory for such a blob.
+    pub fn can_afford(&self, size_bytes: u64) -> bool {
+        let fresh_bytes = || size_bytes.checked_sub(self.arena.spare_bytes());
+        size_bytes <= SMALL_LIMIT_BYTES || fresh_bytes().is_none_or(memory::can_spare)
     }
 
     /// The node's life is over, but its drivers may still be reading their loans. So no room is used again.

@@ -1,8 +1,8 @@
 //! Sets the budgets of the heap and the object store by what their machine has free, and tells the node when its backlogs
 //! must stop growing.
 
+use std::io;
 use std::path::Path;
-use std::{env, io};
 
 use tracing::info;
 use upwell_link::memory::{self, Usage};
@@ -36,13 +36,13 @@ impl Gauge {
     /// `folder` is that of the node's log, if it has one.
     pub fn start(folder: Option<&Path>) -> io::Result<Self> {
         let all_bytes = memory::limit_bytes().unwrap_or(u64::MAX);
-        let swap_in = |folder: &Path| pager::start(folder, smallest_budget_bytes(all_bytes));
+        let swap_to = |file| pager::start(file, smallest_budget_bytes(all_bytes));
         match folder {
             _ if Budget::get().is_some() => {}
-            Some(folder) => swap_in(folder).unwrap_or_else(|error| {
-                info!("the node will keep all its tables in memory, as {} cannot hold them: {error}", folder.display())
+            Some(folder) => memory::disk_file_in(folder).and_then(swap_to).unwrap_or_else(|error| {
+                info!("the node will keep all its tables in memory, as it can have no swap file: {error}")
             }),
-            None => _ = swap_in(&env::temp_dir()).or_else(|_| swap_in(Path::new("/var/tmp"))),
+            None => _ = memory::disk_file().and_then(swap_to),
         }
         let (pressure, next_at) = Default::default();
         Ok(Gauge { statm: Statm::open()?, has_log: folder.is_some(), all_bytes, pressure, next_at })

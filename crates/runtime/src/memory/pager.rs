@@ -1,6 +1,6 @@
 //! The thread that tends the swap file. It sleeps while that is empty.
 
-use std::path::Path;
+use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -15,9 +15,9 @@ use crate::os::threads::{self, Priority};
 const BUSY_GAP: Duration = Duration::from_millis(20);
 const QUIET_GAP: Duration = Duration::from_millis(500);
 
-/// Puts the process under a budget, with a swap file in this folder.
-pub fn start(folder: &Path, limit_bytes: u64) -> io::Result<()> {
-    let (swap, statm) = (SwapFile::create(folder)?, Statm::open()?);
+/// Puts the process under a budget, with this as its swap file.
+pub fn start(file: File, limit_bytes: u64) -> io::Result<()> {
+    let (swap, statm) = (SwapFile::new(file)?, Statm::open()?);
     let pager = threads::spawn("pager", Priority::Normal, || {
         loop {
             if Budget::get().is_some_and(tend) {

@@ -7,14 +7,13 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::path::Path;
 use std::ptr::{self, NonNull};
 use std::sync::{Mutex, OnceLock};
 
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 use mimalloc::sys as mi;
 use rangemap::RangeSet;
-use rustix::fs::{FallocateFlags, fallocate, fstat, fstatfs, fstatvfs};
+use rustix::fs::{FallocateFlags, fallocate, fstat, fstatvfs};
 
 use super::spare::Spare;
 use crate::blobs::reserve_bytes;
@@ -46,11 +45,7 @@ unsafe impl Send for Heap {}
 unsafe impl Sync for Heap {}
 
 impl SwapFile {
-    pub fn create(folder: &Path) -> io::Result<Self> {
-        let file = tempfile::tempfile_in(folder)?;
-        if fstatfs(&file)?.f_type == libc::TMPFS_MAGIC {
-            return Err(io::Error::other("it is in memory itself"));
-        }
+    pub fn new(file: File) -> io::Result<Self> {
         let map = MmapOptions::new().len(FILE_BYTES).map_raw(&file)?;
         map.advise(Advice::DontDump)?;
         Ok(SwapFile {
@@ -208,11 +203,13 @@ mod tests {
     use std::alloc::GlobalAlloc;
     use std::slice;
 
+    use upwell_link::memory::disk_file;
+
     use super::*;
 
     #[test]
     fn blocks_keep_their_bytes_out_of_memory_and_give_their_room_back() {
-        let swap: &SwapFile = Box::leak(SwapFile::create(Path::new("/var/tmp")).unwrap().into());
+        let swap: &SwapFile = Box::leak(SwapFile::new(disk_file().unwrap()).unwrap().into());
         for (size_bytes, count) in [(28_000, 2_000), (LARGE_BYTES + 1, 6), (LARGE_BYTES + 1, 6)] {
             let layout = Layout::array::<u8>(size_bytes).unwrap();
             // SAFETY: each block is that large, and is not used once it is freed.
@@ -240,7 +237,7 @@ mod tests {
 
     #[test]
     fn what_the_disk_could_not_hold_is_refused() {
-        let swap: &SwapFile = Box::leak(SwapFile::create(Path::new("/var/tmp")).unwrap().into());
+        let swap: &SwapFile = Box::leak(SwapFile::new(disk_file().unwrap()).unwrap().into());
         assert!(swap.allocate(Layout::array::<u8>(2 * swap.room_bytes() as usize).unwrap(), false).is_none());
         assert_eq!(swap.used_bytes(), 0);
     }

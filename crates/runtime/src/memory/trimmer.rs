@@ -3,7 +3,7 @@
 
 use upwell_protocol::{Duration, Time};
 
-use super::allocator::Budget;
+use super::allocator::{Allocator, Budget};
 use crate::os::threads::Chores;
 
 const GAP: Duration = Duration::from_secs(5);
@@ -19,14 +19,17 @@ impl HeapTrimmer {
         if self.next_at <= now {
             self.next_at = now + GAP;
             // Only this thread can give up its own empty pages, but any can do the slow part.
-            collect(false);
-            janitor().add(|| collect(true));
+            Allocator::collect(false);
+            janitor().add(|| Allocator::collect(true));
         }
     }
 }
 
-fn collect(is_forced: bool) {
-    mimalloc::collect(is_forced);
-    let budget = Budget::get().inspect(|budget| budget.swap.collect(is_forced));
-    budget.filter(|budget| is_forced && budget.swap.has_freed()).inspect(|budget| budget.pager.unpark());
+impl Allocator {
+    /// Gives back what has been freed. If it `is_forced`, that blocks.
+    pub fn collect(is_forced: bool) {
+        mimalloc::collect(is_forced);
+        let budget = Budget::get().inspect(|budget| budget.swap.collect(is_forced));
+        budget.filter(|budget| is_forced && budget.swap.has_freed()).inspect(|budget| budget.pager.unpark());
+    }
 }

@@ -70,7 +70,8 @@ impl Holdings {
     pub fn add_chunk(&mut self, chunk: &Chunk, store: &Store) -> Result<Option<Buffer>, Fault> {
         let (mut buffer, filled) = match chunk.offset {
             0 => {
-                let shared = store.arena.allocate(chunk.size_bytes);
+                let shared =
+                    store.can_afford(chunk.size_bytes).then(|| store.arena.allocate(chunk.size_bytes)).flatten();
                 (shared.map_or_else(|| Buffer::private(chunk.size_bytes), Ok).map_err(Fault::NoMemory)?, 0)
             }
             _ => self.partial.remove(&chunk.blob).ok_or(Fault::OutOfPlace)?,

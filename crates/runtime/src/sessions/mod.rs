@@ -190,6 +190,12 @@ impl Sessions {
                     inbox.push(Input::Request { session: id, request });
                 }
                 ClientFrame::Allocate { blob, .. } if !session.local => self.grant(id, blob, None, blobs),
+                // A driver would make a copy to send, which takes as much.
+                ClientFrame::Allocate { blob, size_bytes }
+                    if session.role == Role::Worker && !blobs.store.can_afford(size_bytes) =>
+                {
+                    self.grant(id, blob, None, blobs)
+                }
                 ClientFrame::Allocate { blob, size_bytes } => match blobs.store.arena.allocate(size_bytes) {
                     Some(room) => self.grant(id, blob, Some(room), blobs),
                     None => blobs.make_room(id, blob, size_bytes),

@@ -59,6 +59,8 @@ pub struct Options<'a> {
     pub copy_ranges: Vec<Range<usize>>,
     /// Those of them that the last cut was given too, and that have not changed since. A cut need not read them.
     pub unchanged_ranges: Vec<Range<usize>>,
+    /// A cut is declined if more than this has changed. There is a limit in any case.
+    pub max_delta_bytes: Option<usize>,
     /// Whether a socket that leads out of the process comes back bound again or reset, rather than is declined.
     pub carries_sockets: bool,
     /// The inodes of those that do so in any case.

@@ -294,6 +294,7 @@ impl State {
         self.figures.survey = began.elapsed();
 
         self.changes.clear();
+        self.changes.max_bytes = options.max_delta_bytes;
         let mut pass = Pass::new(&mut self.ledger, &mut self.changes);
         let memory = std::fs::File::open("/proc/thread-self/mem")?;
         pass.memory((0, &memory), &self.surveyor.layout.regions, &watch, &options.unchanged_pages())?;

@@ -19,6 +19,7 @@ const MAX_DIFFERENCE_BYTES: usize = PAGE_BYTES * 3 / 4;
 pub struct Changes {
     pub bytes: Vec<u8>,
     pub pages: usize,
+    pub max_bytes: Option<usize>,
     last_address: usize,
 }
 
@@ -30,7 +31,7 @@ impl Changes {
 
     /// A larger delta would take as long as an image, and three times its size in memory. Nothing more is added then.
     pub fn is_too_large(&self) -> bool {
-        self.bytes.len() > MAX_BYTES
+        self.bytes.len() > MAX_BYTES.min(self.max_bytes.unwrap_or(MAX_BYTES))
     }
 
     /// In the order of their addresses.

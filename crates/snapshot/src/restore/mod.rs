@@ -60,15 +60,16 @@ pub unsafe fn restore(
     pass: &[RawFd],
 ) -> Result<Infallible, Refused> {
     // SAFETY: the caller's promise.
-    unsafe { replace_process(images, deltas, spares, substitutes, note, pass, false) }
+    unsafe { replace_process(images, deltas, spares, substitutes, note, pass, Aim::Run) }
 }
 
 /// Restores the images in a fork, which ends just before any of its own code would run. By the time that this returns,
 /// the fork has closed its copies of this process's descriptors, which would keep their locks and pipes alive.
+/// Given an empty file as `swap`, it keeps most of its memory there.
 ///
 /// # Safety
 /// The images must be trusted as a program is.
-pub unsafe fn try_restore(images: &[&[u8]], deltas: &[&[u8]]) -> Result<Trial, Refused> {
+pub unsafe fn try_restore(images: &[&[u8]], deltas: &[&[u8]], swap: Option<&File>) -> Result<Trial, Refused> {
     let (mut all_closed, closing) = io::pipe()?;
     let (parent, mut report) = (rustix::process::getpid(), File::from(memfd_create(c"trial", MemfdFlags::CLOEXEC)?));
     Rseq::find();
@@ -77,7 +78,11 @@ pub unsafe fn try_restore(images: &[&[u8]], deltas: &[&[u8]]) -> Result<Trial, R
     let Some(child) = (unsafe { sys::fork_unseen() })? else {
         sys::die_with(parent);
         _ = sys::for_each_number(c"/proc/self/fd", |number, own| {
-            if number > libc::STDERR_FILENO && ![own, report.as_raw_fd(), closing.as_raw_fd()].contains(&number) {
+            let is_swap = swap.is_some_and(|swap| swap.as_raw_fd() == number);
+            if number > libc::STDERR_FILENO
+                && !is_swap
+                && ![own, report.as_raw_fd(), closing.as_raw_fd()].contains(&number)
+            {
                 // SAFETY: their owners never run here.
                 unsafe { sys::close(number) }
             }
@@ -86,7 +91,7 @@ pub unsafe fn try_restore(images: &[&[u8]], deltas: &[&[u8]]) -> Result<Trial, R
         process::probe_allocators();
         let pass = [report.as_raw_fd()];
         // SAFETY: the caller's promise.
-        let attempt = || unsafe { replace_process(images, deltas, None, &[], &[], &pass, true) };
+        let attempt = || unsafe { replace_process(images, deltas, None, &[], &[], &pass, Aim::Trial { swap }) };
         if let Ok(Err(refused)) = catch_unwind(AssertUnwindSafe(attempt)) {
             _ = report.write_all(&postcard::to_stdvec(&Some(refused)).unwrap_or_default());
         }
@@ -117,6 +122,12 @@ impl Trial {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Aim<'a> {
+    Run,
+    Trial { swap: Option<&'a File> },
+}
+
 /// # Safety
 /// As for [`restore`].
 unsafe fn replace_process(
@@ -126,8 +137,9 @@ unsafe fn replace_process(
     substitutes: &[(PathBuf, PathBuf)],
     note: &[u8],
     pass: &[RawFd],
-    is_trial: bool,
+    aim: Aim,
 ) -> Result<Infallible, Refused> {
+    let is_trial = matches!(aim, Aim::Trial { .. });
     let indexed: Vec<_> =
         images.iter().map(|&image| Ok((Index::read(image)?, image))).collect::<Result<_, Refused>>()?;
     let (base, _) = indexed.first().ok_or_else(|| Refused::Failed("no image was given".into()))?;
@@ -148,6 +160,12 @@ unsafe fn replace_process(
     let max_sequel_bytes = chain.as_ref().map_or(0, |chain| chain.max_sequel_bytes(base));
     let space = manifest.space(0, manifest.bounds, manifest.vdso.clone());
     let mut staging = Staging::map(&space, &files, Draft::bytes(note, pass, max_sequel_bytes))?;
+    // Its children would share those pages.
+    if let Aim::Trial { swap: Some(swap) } = aim
+        && manifest.members.is_empty()
+    {
+        staging.back_with(swap)?;
+    }
     let mut fill = |place, pages: &[u8]| match place {
         Place::File(file, offset) => Ok(files[file.0].fill(offset, pages)?),
         Place::Memory(address) if tree::addresses_of(0).contains(&address) => staging.fill(address, pages),

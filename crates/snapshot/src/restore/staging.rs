@@ -2,6 +2,7 @@
 //!
 //! The zone holds the switch's code, its data, room for the kernel's vDSO, and then each region in turn.
 
+use std::fs::File;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::{io, ptr, slice};
@@ -22,6 +23,7 @@ const ZONE_STEP: usize = 1 << 30;
 const OTHER_CALLS: usize = 16;
 const READ_WRITE: usize = (libc::PROT_READ | libc::PROT_WRITE) as usize;
 const MOVE: usize = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as usize;
+const SWAPPED_FROM_BYTES: usize = 1 << 20;
 const NO_FILE: usize = usize::MAX;
 
 pub struct Staging<'a> {
@@ -86,6 +88,25 @@ impl<'a> Staging<'a> {
             syscall(libc::SYS_mmap, [place, region.range.len(), protection, flags as usize, file, offset as usize])?;
             for &advice in &region.advice {
                 _ = syscall(libc::SYS_madvise, [place, region.range.len(), advice as usize]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Before any is filled. The large regions of plain memory become parts of this file.
+    pub fn back_with(&self, swap: &File) -> io::Result<()> {
+        swap.set_len(self.zone.len() as u64)?;
+        for (region, &place) in self.space.regions.iter().zip(&self.places) {
+            let is_plain = region.has_pages && region.file.is_none() && !region.grows_down;
+            if is_plain && region.range.len() >= SWAPPED_FROM_BYTES {
+                let (flags, file) = ((libc::MAP_FIXED | libc::MAP_SHARED) as usize, swap.as_raw_fd() as usize);
+                // SAFETY: the place is within the zone, and has nothing in it yet.
+                unsafe {
+                    syscall(
+                        libc::SYS_mmap,
+                        [place, region.range.len(), READ_WRITE, flags, file, place - self.zone.start],
+                    )
+                }?;
             }
         }
         Ok(())

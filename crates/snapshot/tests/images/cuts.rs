@@ -222,7 +222,8 @@ fn a_declined_cut_leaves_the_chain_whole_and_a_missing_delta_is_refused() {
 
         let (base, deltas) = (fs::read(folder.join("base")).unwrap(), deltas(folder));
         // SAFETY: the test made them.
-        let trial = |deltas: &[&[u8]]| unsafe { upwell_snapshot::try_restore(&[&base], deltas) }?.wait().map(drop);
+        let trial =
+            |deltas: &[&[u8]]| unsafe { upwell_snapshot::try_restore(&[&base], deltas, None) }?.wait().map(drop);
         assert_eq!(trial(&[&deltas[0], &deltas[1]]), Ok(()));
         assert_eq!(
             trial(&[&deltas[0], &deltas[2]]),

@@ -170,7 +170,7 @@ fn a_trial_does_not_keep_a_lock_that_the_process_gives_up() {
         let lock = || File::create(folder.join("database")).ok().filter(|file| file.try_lock().is_ok());
         let held = lock().unwrap();
         // SAFETY: the test made it.
-        let trial = unsafe { upwell_snapshot::try_restore(&[&image], &[]) }.unwrap();
+        let trial = unsafe { upwell_snapshot::try_restore(&[&image], &[], None) }.unwrap();
         drop(held);
         assert!(lock().is_some());
         trial.wait().unwrap();

@@ -95,7 +95,7 @@ pub fn assert_resumes(paths: &[&Path]) {
 
 pub fn trial(images: &[&[u8]]) -> Result<(), Refused> {
     // SAFETY: the test made them.
-    unsafe { upwell_snapshot::try_restore(images, &[]) }?.wait().map(drop)
+    unsafe { upwell_snapshot::try_restore(images, &[], None) }?.wait().map(drop)
 }
 
 /// Bytes that do not compress.

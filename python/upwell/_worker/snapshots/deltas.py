@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import contextlib
 import os
-import posix
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _native
 from upwell._native import Cutter, Resumed, SnapshotDeclined
+from upwell._worker.snapshots import memory
 
 if TYPE_CHECKING:
     from upwell._native import ObjectRef, Written
@@ -41,7 +41,7 @@ class Deltas:
         with contextlib.suppress(SnapshotDeclined):
             if not (earlier and cutter.has_base):
                 cutter.begin([image.index for image in images])
-            delta = cutter.cut(**options)
+            delta = cutter.cut(max_delta_bytes=memory.max_delta_bytes(), **options)
             if isinstance(delta, Resumed):
                 return delta
             if _native.have_same_needs(requirements := cutter.requirements or b"", tried):
@@ -52,7 +52,9 @@ class Deltas:
         return None
 
     def have_outgrown(self, cutter: Cutter, base: Written) -> bool:
-        is_large = bool(self.kept) and cutter.chain_bytes > max(base.memory_bytes // 2, _LEAST_CHAIN_BYTES)
+        """A restore has all the deltas in memory beside the process."""
+        room_bytes = min(base.memory_bytes, _native.free_memory_bytes()) // 2
+        is_large = bool(self.kept) and cutter.chain_bytes > max(room_bytes, _LEAST_CHAIN_BYTES)
         return is_large or len(self.kept) >= max(base.memory_bytes // _BYTES_PER_LINK, _LEAST_LINKS)
 
 
@@ -60,8 +62,6 @@ def _in_file(cutter: Cutter) -> int:
     """A copy in the heap would be part of the next delta."""
     with contextlib.ExitStack() as stack, memoryview(cutter) as delta:
         stack.callback(os.close, file := _native.memory_file("snapshot"))
-        written_bytes = 0
-        while written_bytes < len(delta):
-            written_bytes += posix.write(file, delta[written_bytes:])
+        memory.write_all(file, delta)
         stack.pop_all()
         return file

@@ -18,7 +18,8 @@ from upwell._process import Package, process
 from upwell._worker import unwinding
 from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks
-from upwell._worker.snapshots import first_release, headers
+from upwell._worker.snapshots import first_release, headers, memory
+from upwell._worker.snapshots.pace import sleep_while
 from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header, Origin, Writing, images_of
 from upwell._worker.templates import NODES_VARIABLES
 
@@ -110,11 +111,21 @@ def _fetch(session: Session, header: Header) -> tuple[list[Any], list[Any], Orig
     """The images and the deltas on which it rests."""
     names = [it for it in (header.base, header.reference) if it]
     fetched = images_of(session, [adopt(it) for it in (*names, *(header.deltas or ()))])
+    if names:
+        _make_room(fetched, _native.image_index(fetched[0]).memory_bytes + sum(map(len, fetched[len(names) :])))
     bases, deltas = fetched[: len(names)], fetched[len(names) :]
     if header.deltas is None:
         return bases, deltas, None
     indexes = {name: _native.image_index(image).index for name, image in zip(names, bases, strict=True)}
     return bases, deltas, Origin(indexes, header.deltas, header.requirements)
+
+
+def _make_room(fetched: list[Any], needed_bytes: int) -> None:
+    if not memory.has_room_to_restore(needed_bytes):
+        with contextlib.suppress(OSError):  # It may fit all the same.
+            memory.move_to_disk(fetched)
+        # The node gives up its own copies once they have been returned.
+        sleep_while(lambda: not memory.has_room_to_restore(needed_bytes), _RECHECK_S)
 
 
 def _check_held_files(header: Header, files: own_files.Outcome | None) -> None:

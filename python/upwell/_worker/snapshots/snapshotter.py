@@ -510,7 +510,9 @@ class Snapshotter:
         """`left` are descriptors that hooks will replace."""
         holdings, outcome = self.capturer.suspend(), None
         try:
-            if not memory.has_room_for_image(sum(size_bytes for _, size_bytes in holdings.ranges)):
+            viewed_bytes = sum(size_bytes for _, size_bytes in holdings.ranges)
+            is_on_disk = not memory.has_room_for_image(viewed_bytes)
+            if is_on_disk and not memory.has_room_for_image_on_disk(viewed_bytes):
                 raise Declined("its machine has too little free memory for an image of it")
             options = {
                 "locked_fds": [it.descriptor for it in self.locked_files.files],
@@ -523,7 +525,7 @@ class Snapshotter:
             }
             with contextlib.nullcontext() if is_rehearsal else self.cuts.spare_cutter() as cutter:
                 outcome = self._writing.capture(
-                    cutter, options, may_await_reference=not self._shares_files_with_writer()
+                    cutter, options, may_await_reference=not self._shares_files_with_writer(), is_on_disk=is_on_disk
                 )
         finally:
             if not isinstance(outcome, _native.Resumed):
@@ -533,6 +535,8 @@ class Snapshotter:
         with contextlib.ExitStack() as stack:
             stack.callback(os.close, outcome.file)
             self.locked_files.check_unchanged()
+            if is_on_disk and not is_rehearsal and isinstance(outcome, Forked):
+                outcome = self._writing.await_on_disk(outcome)
             stack.pop_all()
         return outcome, holdings
 
@@ -570,7 +574,8 @@ class Snapshotter:
         Noise.forget_images()
         actor = process.actor
         is_mishap = getattr(reason, "is_passing", not isinstance(reason, Declined))
-        if actor and not actor.uses_pickles() and (run is None or run is actor.marked_run or actor.is_replying):
+        may_turn = actor and not actor.uses_pickles() and (actor.is_replying or memory.has_room_for_pickle())
+        if actor and may_turn and (run is None or run is actor.marked_run or actor.is_replying):
             if self._pace.failures >= _FAILURES_BEFORE_PICKLES or (run is not None and not is_mishap):
                 actor.turn_to_pickles(str(reason))
             return

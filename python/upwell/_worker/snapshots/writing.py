@@ -72,6 +72,8 @@ class Forked(NamedTuple):
 
     writer: ImageWriter
     file: int
+    written: _native.Written | None = None
+    """If it has been waited for."""
 
 
 class Origin(NamedTuple):
@@ -107,7 +109,9 @@ class Writing:
         self._deltas, self._is_first = Deltas([_native.adopt(name) for name in origin.deltas]), False
         self._tried = origin.requirements
 
-    def capture(self, cutter: Cutter | None, options: Any, *, may_await_reference: bool) -> Forked | Taken | Resumed:
+    def capture(
+        self, cutter: Cutter | None, options: Any, *, may_await_reference: bool, is_on_disk: bool
+    ) -> Forked | Taken | Resumed:
         """Takes a delta if it can. `options` are those of `capture_image`."""
         has_forked = self._forks.call_for_base()
         if cutter and self.base and (has_forked or self._deltas.have_outgrown(cutter, self.base.image)):
@@ -116,14 +120,26 @@ class Writing:
         earlier = [it.image for it in (self.base, self._reference) if it] if self.base else []
         if cutter and earlier and (delta := self._deltas.take(cutter, earlier, self._tried, options)):
             return delta
+        if is_on_disk:  # There would be no room to read another image, either to lean on or for its trial.
+            self.base = self._reference = None
+            earlier, may_await_reference = [], False
         with contextlib.ExitStack() as stack:
-            stack.callback(os.close, file := _native.memory_file("snapshot"))
+            stack.callback(os.close, file := _native.disk_file() if is_on_disk else _native.memory_file("snapshot"))
             indexes, awaits_reference = [it.index for it in earlier], may_await_reference and not earlier
             writer = _native.capture_image(file, earlier=indexes, awaits_reference=awaits_reference, **options)
             if isinstance(writer, _native.Resumed):
                 return writer
             stack.pop_all()
             return Forked(writer, file)
+
+    def await_on_disk(self, forked: Forked) -> Forked:
+        """Until it has been written and tried, each page that the process changed would take another."""
+        written = forked.writer.wait()
+        if not _native.have_same_needs(written.requirements, self._tried):
+            with mmap.mmap(forked.file, written.size, prot=mmap.PROT_READ) as image:
+                _native.try_image([image], is_on_disk=True)
+            self._tried = written.requirements
+        return forked._replace(written=written)
 
     def finish(
         self,
@@ -138,10 +154,10 @@ class Writing:
         """Returns what it has cost beyond this process's own time, and whether it was whole."""
         if isinstance(captured, Taken):
             return self._finish_delta(captured, header, refs, needs, unsynced), False
-        (writer, file), base = captured, self.base
+        (writer, file, written), base = captured, self.base
         with self._until_kept(file, unsynced):
             name = base.ref if base else self._name_base(writer, header, is_awaited)
-            written = writer.wait()
+            written = written or writer.wait()
             is_whole, base = base is None, base or Stored(name, written)
             with mmap.mmap(file, written.size, prot=mmap.PROT_READ) as image:
                 cost_s = written.cpu_s + written.size * COPY_COST_S_PER_BYTE
