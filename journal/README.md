@@ -249,7 +249,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [L70](bugs/L70-executors-loops-given-early-turns.md): a threaded actor whose executor's jobs ran their own loops hung in its replay.
 - [M1](bugs/M1-small-values.md): small values that are put kill nodes.
 - [M2](bugs/M2-small-calls.md): the calls since a checkpoint kill nodes. **Still open, in whole or in part.**
-- [M3](bugs/M3-checkpoint-kills.md): a checkpoint kills a large actor. **Still open, in whole or in part.**
+- [M3](bugs/M3-checkpoint-kills.md): a checkpoint kills a large actor.
 - [M4](bugs/M4-large-value.md): one large value kills smaller machines.
 - [M5](bugs/M5-nested-cgroup.md): a backlog ignores its node's cgroup.
 - [M6](bugs/M6-oversized-arguments.md): a task whose arguments do not fit is retried for ever.
