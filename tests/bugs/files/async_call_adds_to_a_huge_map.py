@@ -10,21 +10,30 @@ from _tools import *
 @ray.remote
 class Grid:
     def __init__(self, path):
-        self.grid = np.memmap(path, np.uint8, "w+", shape=64 << 20)
+        self.grid = np.memmap(path, np.uint8, "r+")
 
-    async def add(self, pause=None):
+    async def add(self, stalls=False):
         self.grid[0] += 1
-        if pause:
-            pause()
+        while stalls and not self.grid[1]:
+            pass
         return int(self.grid[0])
+
+    async def pid(self):
+        with ray.unrecorded(saves=False):
+            return os.getpid()
 
 
 def main():
     start()
-    grid = Grid.remote(folder("maps") / "grid")
-    first = get(grid.add.remote())
-    second = grid.add.remote(pause := Pause(DIR))
-    pause.kill_worker()
+    seen = np.memmap(path := folder("maps") / "grid", np.uint8, "w+", shape=64 << 20)
+    grid = Grid.remote(path)
+    pid, first = get([grid.pid.remote(), grid.add.remote()])
+    time.sleep(0.5)  # A cut may follow a reply.
+    second = grid.add.remote(stalls=True)
+    until(lambda: seen[0] == 2)
+    if not CONTROL:
+        os.kill(pid, signal.SIGKILL)
+    seen[1] = 1
     return differs("counts", [first, outcome(second)], [1, 2])
 
 
