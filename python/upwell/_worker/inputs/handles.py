@@ -555,7 +555,8 @@ class Handle:
         if self._is_readable:
             self._unsure.clear()
         if not self._may_be_written() and self._ending is None:
-            if not self.is_trace:
+            # The net goes ahead of what native code appends, and most who ask for such a number only lock or read.
+            if not self.is_trace and not (self._flags & os.O_APPEND and Noise.has_net()):
                 outside.save_news(self._name)
             self._go_live(may_create=True)
         elif self._is_readable or is_kept:
@@ -606,12 +607,12 @@ class Handle:
             is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
                 disks.sync(self.descriptor)
-            is_mapped = is_news and self._is_exposed and self._is_readable and _is_mapped(self.inode)
         finally:
             if by_descriptor.get(self.descriptor) is self:
                 del by_descriptor[self.descriptor]
                 self._note_appended(self._total_bytes)
             close_descriptor()
+        is_mapped = is_news and self._is_exposed and self._is_readable and _is_mapped(self.inode)
         if is_news and is_unsaved and Recorder.is_recording():
             record(self._token, is_mapped)
             outside.save(self._name, is_done=self._is_author and not is_mapped)
