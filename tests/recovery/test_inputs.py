@@ -506,7 +506,9 @@ def test_a_file_that_is_too_large_to_keep_is_named_if_it_has_changed(testbed):
         file.truncate(300_000_000)
 
     def program(sink):
-        weights = path.read_bytes()  # Held, so that no savepoint is taken.
+        with upwell.unrecorded(saves=False):  # So that no savepoint is taken.
+            os.urandom(1)
+        weights = path.read_bytes()
         upwell.get(sink.add.remote(len(weights)))
 
     def change():

@@ -31,9 +31,11 @@ class Dice:
     generator: random.Random | None = None
     seed: int | None = None
     """A statement on a file runs unrecorded, so it has its own, which is logged with it. 0 until that is drawn."""
+    logged_seed = 0
+    """For the next statement, if that is being run again."""
 
-    def begin_statement(self, seed: int) -> None:
-        self.generator, self.seed = None, seed
+    def begin_statement(self) -> None:
+        self.generator, self.seed, self.logged_seed = None, self.logged_seed, 0
 
     def blob(self, size: Any) -> bytes:
         if self.seed == 0:

@@ -205,7 +205,7 @@ class Session:
         self.go_live(connection)
         cursor, before, owner = _sqlite3.Cursor(connection), connection.total_changes, threading.get_ident()
         count, drawn, outcome = 0, 0, Outcome([], disk=self.disk, checksum=checksum)
-        (dice := connection._setup.dice).begin_statement(0)
+        (dice := connection._setup.dice).begin_statement()
 
         def log() -> None:
             changes, is_open = connection.total_changes - before, _is_in_transaction(connection)
@@ -244,8 +244,12 @@ class Session:
             _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
         return request, checksum
 
-    def _execute(self, connection: Any, statement: Statement, seed: int = 0) -> tuple[Outcome, Any]:
-        (dice := connection._setup.dice).begin_statement(seed)
+    def _repeat(self, connection: Any, statement: Statement, past: Outcome) -> Outcome:
+        connection._setup.dice.logged_seed = past.seed
+        return self._execute(connection, statement)[0]
+
+    def _execute(self, connection: Any, statement: Statement) -> tuple[Outcome, Any]:
+        (dice := connection._setup.dice).begin_statement()
         method, text, parameters = statement
         before, cursor, outcome = connection.total_changes, None, Outcome()
         try:
@@ -289,7 +293,7 @@ class Session:
         if self._is_gone or owned.is_redone(self.path, outcome.disk):
             with unrecorded():
                 if not (outcome.error and _is_busy(outcome.error)):
-                    self._execute(connection, statement, outcome.seed)
+                    self._repeat(connection, statement, outcome)
             return
         if statement.method != "backup":
             statement = statement._replace(parameters=_fixed(statement.parameters))
@@ -303,7 +307,7 @@ class Session:
                 _sqlite3.Connection.rollback(connection)
                 for each, past in held if statement.verb != "rollback" and not outcome.error else ():
                     for part in filter(self._is_private, _parts_of(each)):
-                        self.skipped_changes -= self._execute(connection, part, past.seed)[0].changes
+                        self.skipped_changes -= self._repeat(connection, part, past).changes
                     before = connection.total_changes
                     for rows in past.copied:
                         temporary_tables.put_back(connection, rows)
@@ -347,7 +351,7 @@ class Session:
         """Returns whether it came out the same."""
         if past.error and _is_busy(past.error):
             return True
-        now, _ = self._execute(connection, statement, past.seed)
+        now = self._repeat(connection, statement, past)
         self.skipped_changes -= past.changes
         if now.error and _is_busy(now.error):
             _sqlite3.Connection.rollback(connection)
