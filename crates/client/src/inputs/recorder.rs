@@ -296,7 +296,7 @@ impl<'a> Recorder<'a> {
         } else {
             let reader = state.session.work().reader(author.contexts.get());
             let Some((step, _)) = reader.filter(|(step, _)| !step.finished) else { return Ok(()) };
-            (step.id, Self::send_tape(&mut state, step.id, has_marker))
+            (step.id, Self::send_tape(&mut state, step.id, Some(has_marker)))
         };
         let Some(number) = number.filter(|_| waits && author.saves) else {
             state.session.write(Urgency::Now);
@@ -307,8 +307,10 @@ impl<'a> Recorder<'a> {
     }
 
     /// Ahead of a change. Returns the number of the last request, if there was anything to send.
-    pub(crate) fn send_tape(state: &mut Locked, step: TaskId, has_marker: bool) -> Option<u64> {
+    pub(crate) fn send_tape(state: &mut Locked, step: TaskId, has_marker: Option<bool>) -> Option<u64> {
         let tape = &mut state.session.inputs.open(step).tape;
+        let has_marker = has_marker.unwrap_or(tape.has_marker);
+        tape.has_marker = has_marker;
         tape.note_save();
         let (pieces, session) = (tape.take_pieces(), state.speak());
         session.send_contents(step);

@@ -65,6 +65,8 @@ pub struct Tape {
     paces: Map<Key, Pace>,
     bursts: Map<Key, Burst>,
     pub has_gap: bool,
+    /// As its last save said.
+    pub has_marker: bool,
     /// Its past comes from its node's log, whose end may have reached no other machine yet.
     pub may_be_unsaved: bool,
 }

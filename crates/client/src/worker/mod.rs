@@ -133,7 +133,7 @@ impl Worker<'_> {
         if has_interpreter {
             state.session.uncover();
         }
-        drawer.into_iter().for_each(|step| _ = crate::Recorder::send_tape(&mut state, step, false));
+        drawer.into_iter().for_each(|step| _ = crate::Recorder::send_tape(&mut state, step, None));
         if has_interpreter && !state.session.is_met(upwell_session::Want::Release) {
             return;
         }
