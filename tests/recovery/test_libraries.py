@@ -209,7 +209,7 @@ def test_an_actor_whose_replay_differs_is_told_to_be_so_after_every_call(is_save
             self.numbers = None if is_saveable else (number for number in range(9))
 
         def step(self):
-            with upwell.unrecorded():
+            with upwell.unrecorded(saves=False):
                 return time.time_ns()
 
     with pytest.raises(upwell.exceptions.ActorDiedError, match="its reply was different") as raised:
