@@ -502,7 +502,7 @@ class CoveredChanges:
         """The address of the last robust mutex that each thread has locked."""
 
     @staticmethod
-    def take_mutexes_again(ranges: list[tuple[int, int]]) -> bool:
+    def take_mutexes_again(ranges: list[tuple[int, int]], is_alone: bool) -> bool:
         """Those of them that lie in these writable maps. False while another process has one."""
 
 @final

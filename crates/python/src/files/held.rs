@@ -208,9 +208,9 @@ impl CoveredChanges {
     }
 
     #[staticmethod]
-    fn take_mutexes_again(ranges: Vec<(usize, usize)>) -> bool {
+    fn take_mutexes_again(ranges: Vec<(usize, usize)>, is_alone: bool) -> bool {
         let is_shared = |it: &mutexes::Held| ranges.iter().any(|(start, end)| (*start..*end).contains(&it.address()));
         // SAFETY: a thread has the mutex on its list, and the caller has found that memory mapped for writing.
-        mutexes::held().filter(is_shared).all(|it| unsafe { it.try_to_take() })
+        mutexes::held().filter(is_shared).all(|it| unsafe { it.try_to_take(is_alone) })
     }
 }

@@ -41,15 +41,18 @@ impl Held {
         self.link.wrapping_add_signed(self.offset)
     }
 
-    /// Leaves it as the C library does. False if another process has it.
+    /// Leaves it as the C library does. False if another process has it, which none can if this one `is_alone`.
     ///
     /// # Safety
     /// The whole mutex must be mapped for writing.
-    pub unsafe fn try_to_take(&self) -> bool {
+    pub unsafe fn try_to_take(&self, is_alone: bool) -> bool {
         let start = ptr::with_exposed_provenance_mut::<u32>(self.address());
         // SAFETY: the caller's promise. Only its owner writes to any of it but the first word.
         unsafe {
-            let take = |word| (word & OWNER == 0).then_some(word & HAS_WAITERS | self.thread);
+            let take = |word| {
+                (word & OWNER == 0 || (is_alone && word & OWNER != self.thread))
+                    .then_some(word & HAS_WAITERS | self.thread)
+            };
             if let Err(word) = AtomicU32::from_ptr(start).fetch_update(SeqCst, SeqCst, take) {
                 return word & OWNER == self.thread;
             }

@@ -8,13 +8,16 @@ had locked. So a cut is of no use once another process has written there.
 from __future__ import annotations
 
 import contextlib
+import fcntl
+import functools
 import io
 import os
 import re
+import struct
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from upwell._native import CoveredChanges, Noise, open_descriptors
+from upwell._native import CoveredChanges, Noise, OwnFiles, open_descriptors
 from upwell._worker.checkpoints import segments
 from upwell._worker.inputs import disks, handles, maps, owned
 from upwell._worker.snapshots import locked_files
@@ -81,6 +84,12 @@ def _writable_maps() -> list[tuple[str, tuple[int, int]]]:
     return [(os.fsdecode(name), (int(start, 16), int(end, 16))) for start, end, name in regions]
 
 
+def _take_mutexes(descriptor: int, span: tuple[int, int]) -> bool:
+    """No kernel has freed one in a rebuilt table, or one whose machine died. But all who use a table have it locked."""
+    found = fcntl.fcntl(descriptor, fcntl.F_GETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+    return CoveredChanges.take_mutexes_again([span], is_alone=struct.unpack_from("h", found) == (fcntl.F_UNLCK,))
+
+
 class HeldFiles:
     """As they are for one cut. Call `end` once that has been taken, or could not be."""
 
@@ -95,6 +104,7 @@ class HeldFiles:
         self._tables = [it for it in mapped if it[0] in locked]
         self._updated = updated - {path for path, _ in mapped if segments.is_segment(path) and path not in maps.paths}
         self._stored = self._updated & ({path for path, _ in mapped} | maps.paths) - locked
+        self._mutexes = CoveredChanges.held_mutexes() if self._tables else []
         self.expected: Expected | None = None
         if self._updated:
             guarded = self._guarded()
@@ -104,9 +114,8 @@ class HeldFiles:
 
     def _guarded(self) -> set[str]:
         """What native code writes under an exclusive lock. A lock table, or an empty file, stands for its folder."""
-        mutexes = CoveredChanges.held_mutexes() if self._tables else []
         tables = {path for path, _ in self._tables}
-        locked = {path for path, span in self._tables if any(address in range(*span) for address in mutexes)}
+        locked = {path for path, span in self._tables if any(address in range(*span) for address in self._mutexes)}
         for file in self._files:
             is_sign_of_life = file.path in tables and not file.path.endswith("-shm")  # As each of LMDB's readers holds.
             if (
@@ -136,6 +145,9 @@ class HeldFiles:
         for file in self._files:
             if file.path in self._stored:
                 os.fdatasync(file.descriptor)
+        is_table_copied = bool(self._tables) and any(path in OwnFiles.carried() for path, _ in self._tables)
+        if is_table_copied and CoveredChanges.held_mutexes() != self._mutexes:
+            raise InterruptedError("a thread was taking or giving up a mutex")
         if any(it.locks and locked_files.locks_of(it.descriptor) != it.locks for it in self._files):
             raise InterruptedError("a thread was giving up a lock")
 
@@ -150,7 +162,8 @@ class HeldFiles:
             if file.descriptor != self._released:
                 locked_files.lock(file.path, file.descriptor, file.locks)
         for path, span in self._tables:
-            locked_files.await_lock(path, lambda: CoveredChanges.take_mutexes_again([span]))  # noqa: B023
+            descriptor = next(it.descriptor for it in self._files if it.path == path)
+            locked_files.await_lock(path, functools.partial(_take_mutexes, descriptor, span))
         if self.expected:
             self.expected.check(owned.rebuilt | owned.displaced.keys())
 
