@@ -20,6 +20,7 @@ class OwnProcess:
         if is_restored:
             self._tell_psutil()
             self._tell_multiprocessing()
+            self._tell_wandb()
 
     def _tell_psutil(self) -> None:
         """It knows a process by its PID and the time when that began."""
@@ -31,6 +32,15 @@ class OwnProcess:
             ) != known or known == self._pid:
                 with contextlib.suppress(sys.modules["psutil"].Error):  # A child may have ended since.
                     vars(kept).update(vars(kind(present)), _hash=vars(kept).get("_hash"))  # It may be a key.
+
+    def _tell_wandb(self) -> None:
+        """It would take this process for a fork, and refuse to use its loop, whose thread has come back too."""
+        kind = getattr(sys.modules.get("wandb.sdk.lib.asyncio_manager"), "AsyncioManager", None)
+        for kept in gc.get_referrers(kind) if kind else ():
+            if type(kept) is kind:
+                vars(kept).update(
+                    {name: os.getpid() for name, it in vars(kept).items() if "pid" in name and it == self._pid}
+                )
 
     def _tell_multiprocessing(self) -> None:
         """It would take this process for a fork, which may neither join those children nor clean up after them."""
