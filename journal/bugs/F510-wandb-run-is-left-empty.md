@@ -12,3 +12,6 @@ A new folder for each life would have had `wandb sync` send the early steps twic
 **Test.** `tests/bugs/files/wandb_run_is_left_empty.py`, with wandb 0.32.
 
 **Cost.** Until [images held children](../process-trees.md), all of such a job's calls were kept and replayed. The adapter stays for a job that has none. Online runs were not tried. A version of wandb without `set_sync_dir_suffix` is not adapted.
+
+**A task's savepoint inside `wandb.init`** made its test fail in three runs of three, in three ways: wandb took the restored process for a fork, its connection was refused, or the run was empty.
+Its loop is now told the new PID, and a task takes no snapshot there. An actor that dies in the middle of `wandb.init` has not been tried.

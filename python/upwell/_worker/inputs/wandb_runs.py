@@ -14,12 +14,31 @@ from typing import Any
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
 
+_starting: list[None] = []
+"""One for each call of `wandb.init` that is under way."""
+
 
 def install() -> None:
     when_imported("wandb.sdk.wandb_init", _adapt)
 
 
+def is_starting() -> bool:
+    """Restored from there, it would give its child a stale PID, or find the file that it had gone on to make."""
+    return bool(_starting)
+
+
 def _adapt(module: Any) -> None:
+    real_init = module.init
+
+    @functools.wraps(real_init)
+    def init(*args: Any, **keywords: Any) -> Any:
+        _starting.append(None)
+        try:
+            return real_init(*args, **keywords)
+        finally:
+            _starting.pop()
+
+    module.init = init
     starter: Any = getattr(module, "_WandbInit", None)
     if choose_folder := getattr(starter, "set_sync_dir_suffix", None):
 

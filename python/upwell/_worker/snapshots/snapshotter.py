@@ -23,7 +23,16 @@ from upwell._recording import excused, unrecorded
 from upwell._worker import leftovers
 from upwell._worker.checkpoints import contents, own_files
 from upwell._worker.checkpoints.contents import NO_STEP
-from upwell._worker.inputs import changes, commands, conversations, large_files, locations, made, native_reads
+from upwell._worker.inputs import (
+    changes,
+    commands,
+    conversations,
+    large_files,
+    locations,
+    made,
+    native_reads,
+    wandb_runs,
+)
 from upwell._worker.overlap.frames import NotAtRestError
 from upwell._worker.snapshots import memory, moments, restoring, scratch, signals, substitutes
 from upwell._worker.snapshots.cuts import Cuts
@@ -107,6 +116,8 @@ class Snapshotter:
             return _TURNED_OFF
         if process.gpu_ids:
             return "no snapshot holds the memory of a GPU"
+        if actor is None and wandb_runs.is_starting():
+            return "it is in the middle of wandb.init"
         return None
 
     def end_task(self, run: Run) -> None:
