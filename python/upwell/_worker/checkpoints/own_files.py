@@ -265,6 +265,7 @@ class _Restore:
         if found and self._is_left_over(path, found, is_folder=is_folder):
             owned.set_aside(path, self._saved.job)
         elif found and (os.path.isdir(path) if is_folder else path in self._saved.appended):
+            self._in_place.update([path] if is_folder else [])
             return  # A folder may have the files of others too, and a log goes on in each machine's own.
         os.makedirs(folder := os.path.dirname(path), exist_ok=True)
         self._made[path] = path
