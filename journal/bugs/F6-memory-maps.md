@@ -47,3 +47,5 @@ The net made that possible, since it opens a block ahead of any system call that
 A private map that is written back after each save was weighed too. It needs no old bytes, but two processes that share a map under a semaphore would lose each other's updates with no failure at all.
 
 An actor with threads or coroutines has no protection. Its cuts now hold the map in place, so only the stores since the last are repeated (`async_call_adds_to_a_huge_map.py`).
+
+Its small maps still refuse cuts. Each turn saves such a map, and so waited for a cut: 120 calls with two recoveries took 20 to 38 s and not 8, and their checkpoints fell behind.

@@ -270,7 +270,7 @@ class Cuts:
             raise _Replaying("it is being replayed")
         if "numexpr" in sys.modules:
             raise _LeftToHistory("numexpr would take a restored process for a fork")
-        if not self._is_needed and maps.overlapping.is_in_use and self._held.prefers_replay():
+        if maps.overlapping.is_in_use and self._held.prefers_replay():
             raise _LeftToHistory("each of its turns would wait for one, for the sake of a map")
         self._is_reserve = self._prefers_replay(changes)
         subject = (
