@@ -43,4 +43,14 @@ All figures are *measured*, in single runs on a machine with a load of 50 to 100
 A swapping node is slower: those calls went at 1,000 a second, against 1,900 before it began. A page that has been dropped is read on the loop, so its other programs wait.
 A value of 28 kB takes about nine times its size on the disks of three swapping nodes, where a blob takes three.
 
+`python -m benchmarks.envelope ROW` gave these, in one run each, with other work on the same disk. Nothing was killed for lack of memory.
+
+| Row | | Back after its machine died |
+|---|---|---|
+| `small-values` | 600 MB put in 18 s on machines of 500 MB. The node had 98 MB of its own | 3.7 s |
+| `replay-buffer:1000` | Took 15.5 MB a second of the 27 offered | 14.9 s, where the target is 10 |
+| `large-actor` | 70% of 1.5 GB. Took 9 MB a second, and stopped for up to 12.7 s | 32 s |
+
+The buffer of 4 GB has not been run, nor has the allocator's cost to the main job been measured.
+
 A folder in `tmpfs`, or on a file system without `fallocate`, gives no swap file. On one that copies on write, reserving is no promise, and a full disk could kill the node. Only ext4 has been tried.

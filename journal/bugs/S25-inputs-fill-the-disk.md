@@ -42,4 +42,6 @@ We tried asking once for each megabyte of smaller draws and outputs, and took th
 
 The node would have to keep the room that it had promised. That was not tried, nor was raising at other reads. A socket's or a stream's bytes have been taken by then, so code that caught the error and read on would miss them in silence, which is worse than the wait.
 
+To fail the seen call and have it unwound, as one that keeps crashing is, takes ten lines. It was run twice and not kept: once the call fitted after all, and once the shard panicked over a hold, which was not explained.
+
 **A large file's contents** are a value of their own. If that does not fit, [the file is not recorded](F5-half-live.md). [Other large inputs](S70-large-input-left-out.md) wait, and raise.
