@@ -8,7 +8,7 @@ import importlib.util
 from _tools import *
 
 
-@ray.remote
+@ray.remote(runtime_env={"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "off"}})  # So that it is replayed.
 def count(target, stalled):
     sys.path.insert(0, target)
     import joblib
