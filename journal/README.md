@@ -56,7 +56,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [Slurm, Kubernetes and wheels](deployment.md) · [node logs, spot machines and jobs' progress](operating.md) ·
 [what a panic costs](panics.md) · [pinning the formats](formats.md) · [opening what a release has stored](upgrades.md)
 
-**How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) ·
+**How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) · [real libraries](library-workloads.md) ·
 [failures that came and went](failures-that-came-and-went.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)
 
 ## Bugs
@@ -157,6 +157,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F600](bugs/F600-own-folder-and-a-shared-file.md): a task with a folder on a lost disk adds an episode twice.
 - [F690](bugs/F690-rebuilt-files-differ.md): a job's files were not as it had left them, on its next machine.
 - [F691](bugs/F691-back-on-an-old-disk.md): a job took its own stale files for another's.
+- [F800](bugs/F800-native-update-is-made-twice.md): a model that native code updates gets a round twice. **Still open, in whole or in part.**
+- [F801](bugs/F801-own-folder-prevents-snapshots.md): RocksDB on its machine's own disk keeps a job from snapshots. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -364,6 +366,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R511](bugs/R511-cut-interrupts-a-poll.md) · [R540](bugs/R540-no-cut-can-be-had.md): an actor that can have no cut is replayed. **Still open, in whole or in part.**
 - [R600](bugs/R600-fork-hung-in-a-replay.md): an async actor hung as it forked in its replay.
 - [R601](bugs/R601-call-loses-its-arguments.md): a call was run without its arguments after a restore from a cut.
+- [R803](bugs/R803-restored-watch-sees-no-file.md): a recovered job's inotify is silent. **Still open, in whole or in part.**
+- [R804](bugs/R804-race-in-a-librarys-pool.md): a race in Dask's threads or under uvloop kills its actor. **Still open, in whole or in part.**
+- [R805](bugs/R805-threads-id-differs.md): a library's thread ID differs on the next node. **Still open, in whole or in part.**
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.
