@@ -42,6 +42,7 @@ We tried asking once for each megabyte of smaller draws and outputs, and took th
 
 The node would have to keep the room that it had promised. That was not tried, nor was raising at other reads. A socket's or a stream's bytes have been taken by then, so code that caught the error and read on would miss them in silence, which is worse than the wait.
 
-To fail the seen call and have it unwound, as one that keeps crashing is, takes ten lines. It was run twice and not kept: once the call fitted after all, and once the shard panicked over a hold, which was not explained.
+To fail the seen call and have it unwound, as one that keeps crashing is, takes ten lines. It was run twice and not kept: once the call was answered, and once the shard panicked over a hold, which was not explained.
+The call is now often answered without that change too. That is no cure: it leaves 3 to 5 MB of the log's reserve of 64, and the next call of five bytes is refused (four runs of four). Why its inputs are let in was not found.
 
 **A large file's contents** are a value of their own. If that does not fit, [the file is not recorded](F5-half-live.md). [Other large inputs](S70-large-input-left-out.md) wait, and raise.

@@ -1,8 +1,9 @@
-# Bug S25: open, now and then.
+# Bug S25: open.
 # Symptom: "got GetTimeoutError, expected"
+# Symptom: "got 40000000, expected OutOfDiskError"
 """Another reply shows what an async call has done so far, and that call then reads, in small pieces, more than the
 disks have room to record. It waits for room for as long as that lasts. It should raise `OutOfDiskError`, and keep
-what was shown. Its answer would do too, if there turns out to be room."""
+what was shown."""
 
 import asyncio
 
@@ -34,8 +35,7 @@ def main():
     wait_until(lambda: get(camera.look.remote()))
     camera.shoot.remote()
     got = answer(frame, 15)
-    is_wrong = differs(got, 1_000 if CONTROL else 40_000_000 if isinstance(got, int) else "OutOfDiskError")
-    is_wrong = is_wrong or differs(answer(camera.look.remote()), True)
+    is_wrong = differs(got, 1_000 if CONTROL else "OutOfDiskError") or differs(answer(camera.look.remote()), True)
     subprocess.run(["umount", "--lazy", DIR], check=True)
     return is_wrong
 
