@@ -38,6 +38,15 @@ class LocalCluster:
     def status(self):
         return json.loads(self.command("status", "--json"))
 
+    def settled_status(self):
+        """One with no learners. On a busy machine a backup may be demoted to one for a moment."""
+
+        def if_settled():
+            status = self.status()
+            return None if any(shard["learners"] for shard in status["shards"]) else status
+
+        return until(if_settled)
+
     def nodes(self):
         return self.status()["nodes"]
 

@@ -30,7 +30,7 @@ def test_a_detached_actor_outlives_a_move_to_a_node_that_was_passed_its_handle_w
 ):
     own_cluster.up(9, 1)
     pids = {node["id"]: node["pid"] for node in own_cluster.nodes()}
-    owner, seeker, refuge = cast(own_cluster.status())
+    owner, seeker, refuge = cast(own_cluster.settled_status())
     upwell.init(own_cluster.address)
 
     @remote

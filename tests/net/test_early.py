@@ -80,7 +80,7 @@ def test_a_child_changes_nothing_until_its_submission_is_saved(idle_testbed, lib
     (tmp_path / "seen/file").touch()
     # With an image ahead of the submission, that would itself wait for the copies.
     idle_testbed.start(nodes=4, runtime_env={"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "off"}})
-    status = idle_testbed.cluster.status()
+    status = idle_testbed.cluster.settled_status()
     home = next(it["id"] for it in status["nodes"] if it["id"] != here() and "leader" not in it["roles"])
     holders = next(it["backups"] for it in status["shards"] if it["home"] == home)
     copies = [psutil.Process(it["pid"]) for it in status["nodes"] if it["id"] in holders]
