@@ -59,6 +59,7 @@ def _measure(
     rig.figures["by_second"] = " ".join(f"{kept(second, second + 1):.2f}" for second in range(DURING_S))
     if load == "full":
         rig.target("worst_wait_s", took(np.concatenate([near, far]), 0, DURING_S).max(), at_most=WORST_WAIT_S)
+        rig.figures["worst_in_first_2_s"] = round(took(np.concatenate([near, far]), 0, 2).max(), 3)
     for name, group in ("neighbours", near), ("rest", far):
         rig.figures[f"{name}_ms"] = [milliseconds(took(group, *span)) for span in ((-BEFORE_S, 0), (0, DURING_S))]
     rig.figures["called_slow"] = {node["machine"]: node["slow"] for node in status["nodes"] if node["slow"]}
