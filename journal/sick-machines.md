@@ -67,6 +67,19 @@ A leader that is busy with fifty deaths would look silent too, and so would each
 | Views | 0 | 4 | 3 | 0 |
 | The most messages of coordination at any node | 32 | 179 | 216 | 32 |
 
+*Measured*, by `python -m benchmarks.envelope` on a host with a load of 67 to 97, one run each. This is the neighbours' rate from the fifth second. The control gave 121%, so the noise is about a fifth.
+
+| Row | Rate | |
+|---|---|---|
+| `slow-disk:100`, `:10` | 122%, 125% | 2 to 15% in the first three seconds |
+| `slow-link:40`, `:400` | 139%, 109% | |
+| `stutter:300`, `:900` | 93%, 93% | |
+| `lossy-link:10` | **84%** | It was named, and its copies had left within four seconds |
+| `lossy-link:2` | **80%** | It was never called slow |
+| `lossy-link:30` | **56%** | Nor was this. It was declared dead, rejoined, and held up saves as a learner that was about to be proven |
+
+In `freeze` the shards had demoted the backup 15 to 18 ms after asking. But the worst wait of a run was 0.49 to 0.83 s, and 0.48 to 1.1 s with no freeze, so that host could not show the 250 ms.
+
 *Measured*, on 16 busy virtual machines of eight nodes, through deaths and a partition, with none made sick (`benchmarks.full_size`, one run): every answer was right, and no living node was declared dead.
 But nodes were called slow 31 times in four minutes, and shards were short of copies 139 times, against 81 in a run before. All but one of the 31 were on three machines, which really were three to seven times slower than the rest.
 The fault was that they came and went. A machine that took 108 ms where others took 43, in the middle of a repair, displaced one that had taken 24 where others took 7, since we compared times and not ratios.
@@ -84,6 +97,7 @@ And four nodes that cleared themselves after a minute were slow again within ano
 ## What is left
 
 - A link that is only narrow is not found, unless its blobs travel with the log. Larger ones are not timed.
+- A learner that is about to be proven holds up saves, but is neither timed nor demoted. And a node that starts again no longer counts as slow.
 - A slow node is still given work, and keeps its seat.
 - A machine whose disk hangs while its node answers holds up its neighbours for a second.
 - An idle slow node has no evidence, so it is tried again after 1, 2, 4 and up to 64 minutes, at three seconds each time.
