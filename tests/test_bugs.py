@@ -8,6 +8,7 @@ An open one goes on with `# Symptom: "text"`, a line for each way in which its b
 if it prints one of those texts.
 """
 
+import fcntl
 import os
 import re
 import subprocess
@@ -47,7 +48,16 @@ def programs():
         yield pytest.param(path, id=f"{bug}-{path.parent.name}/{path.stem}", marks=marks)
 
 
-@pytest.mark.timeout(300)  # The harness ends a program sooner.
+@pytest.fixture(autouse=True)
+def turn_at_the_disk(program):
+    """Side by side, those that take gigabytes would fill it, and fail every other test."""
+    with open(__file__) as lock:
+        if "\n# It takes gigabytes of disk.\n" in program.read_text():
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+@pytest.mark.timeout(300, func_only=True)  # The harness ends a program sooner.
 @pytest.mark.parametrize("program", list(programs()))
 def test_the_program_gets_the_right_answer(program, tmp_path):
     environment = os.environ | {

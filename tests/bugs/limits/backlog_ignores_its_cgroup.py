@@ -1,5 +1,6 @@
 # Bug M5: fixed.
 # It needs cgroup v1.
+# It takes gigabytes of disk.
 """Tasks submit small jobs, which wait for a model that is still loading. The node has 500 MB, by a cgroup such as
 Slurm or systemd makes. It looks for a limit only where a container has one, so it never holds the producers back,
 and the kernel kills it. The control is in a container. Right: the node lives."""

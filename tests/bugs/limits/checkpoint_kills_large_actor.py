@@ -1,5 +1,6 @@
 # Bug M3: fixed.
 # It needs cgroup v1.
+# It takes gigabytes of disk.
 # It takes a minute or so.
 """An actor has 45% of its machine's memory, and never takes more. Three snapshots are refused for lack of room, so
 it turns to a pickle, for which nothing asks whether there is room. The kernel kills it, it is replayed from its

@@ -1,5 +1,6 @@
 # Bug M3: fixed.
 # It needs cgroup v1.
+# It takes gigabytes of disk.
 # It takes a minute or so.
 """An actor has 70% of its machine's memory, and each call changes all of it. There is no room for an image beside it,
 so it has no checkpoint, or is killed by one. Right: it has one, nothing is killed for lack of memory, and it comes back

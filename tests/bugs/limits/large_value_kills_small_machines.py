@@ -1,5 +1,6 @@
 # Bug M4: fixed.
 # It needs cgroup v1.
+# It takes gigabytes of disk.
 # It takes a minute or so.
 """A script on a machine of 4 GB puts 700 MB, which only it reads. The three other machines have 500 MB. A copy must
 hold the whole value in memory before it writes any to disk, so the kernel kills each node that is asked for one.

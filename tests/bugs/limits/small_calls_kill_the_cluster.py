@@ -1,6 +1,7 @@
 # Bug M2: open, now and then.
 # Symptom: "got 'no answer in 120 s'"
 # It needs cgroup v1.
+# It takes gigabytes of disk.
 # It takes a minute or so.
 """A replay buffer of a fixed 300 MB, on four machines of 1.5 GB, is sent one frame of 28 kB in each call. The calls
 since its last snapshot stay in the heaps of three nodes, and their size does not hasten the next. The kernel kills

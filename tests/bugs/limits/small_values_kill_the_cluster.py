@@ -1,5 +1,6 @@
 # Bug M1: fixed.
 # It needs cgroup v1.
+# It takes gigabytes of disk.
 # It takes a minute or so.
 """A script puts 1.1 GB of frames of 28 kB, on four machines of 1 GB. Values of up to 32 kB stay in the node's heap,
 and nothing spills or refuses them. The kernel kills the node, and then each one that takes over its shard. Frames
