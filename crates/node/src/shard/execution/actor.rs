@@ -54,7 +54,7 @@ pub(crate) struct Host {
     checkpoint: Checkpoint,
     /// Its worker has answered the last order with an image, which is still being written or copied.
     is_imaging: bool,
-    reminders: u8,
+    pub reminders: u8,
     /// The steps before this were covered by the last checkpoint, or by the last attempt at one.
     covered: u64,
     /// No checkpoint is taken until the steps before this have been sent, since it would cut the record of their turns.
@@ -505,11 +505,10 @@ impl Host {
         }
         (self.schedule.may_take_image, self.is_imaging) = (state.is_none(), state.is_none() && has_draft);
         if state.is_some() {
-            self.schedule.takes_images = false;
+            (self.schedule.takes_images, self.reminders) = (false, 0);
             self.vitals.note_checkpoint(now);
         }
         if state.is_some() || self.is_imaging {
-            self.reminders = 0;
             pacer.handle_copying(now, self.job);
         } else {
             pacer.withdraw(self.job);

@@ -68,7 +68,9 @@ pub(crate) fn advance(
     }
     if let Some(host) = executor.host_on(worker) {
         host.vitals.note_capture(at);
-        host.schedule.takes_images |= covered.is_none();
+        if covered.is_none() {
+            (host.schedule.takes_images, host.reminders) = (true, 0);
+        }
     }
 }
 
