@@ -45,7 +45,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Fast paths that were deleted, since they gave wrong answers.** [Bookings](bookings.md) · [hotlines](hotlines.md) · [exclusive sessions](exclusive-sessions.md) · [kept children](kept-children.md)
 
 **Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) ·
-[what every node wants at once](popular-things.md) · [when the network is full](congestion.md) · [large values in pieces](flow-control.md) · [nodes that tipped over](parcels.md) · [overflow that lasts](standing-credit.md) · [replaying on a crowded machine](crowded-replays.md)
+[what every node wants at once](popular-things.md) · [when the network is full](congestion.md) · [large values in pieces](flow-control.md) · [nodes that tipped over](parcels.md) · [overflow that lasts](standing-credit.md) · [replaying on a crowded machine](crowded-replays.md) · [128 and 480 nodes with pickles](runs-before-images.md)
 
 **What users meet.** [A job keeps its code](a-job-keeps-its-code.md) · [what was under way at a death](unknown-outcomes.md) · [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
 [results that a kill could overtake](overtaken-results.md) · [full disks](full-disks.md) · [replays that differ](divergence.md) ·
@@ -366,6 +366,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R511](bugs/R511-cut-interrupts-a-poll.md) · [R540](bugs/R540-no-cut-can-be-had.md): an actor that can have no cut is replayed. **Still open, in whole or in part.**
 - [R600](bugs/R600-fork-hung-in-a-replay.md): an async actor hung as it forked in its replay.
 - [R601](bugs/R601-call-loses-its-arguments.md): a call was run without its arguments after a restore from a cut.
+- [K862](bugs/K862-thread-before-the-takeover.md): a library's thread can crash a restored worker. **Still open, in whole or in part.**
+- [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock pile up on a crowded machine. **Still open, in whole or in part.**
+- [N861](bugs/N861-actor-never-answered.md): a new actor never answered. **Still open, in whole or in part.**
+- [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call. **Still open, in whole or in part.**
 - [R803](bugs/R803-restored-watch-sees-no-file.md): a recovered job's inotify is silent. **Still open, in whole or in part.**
 - [R804](bugs/R804-race-in-a-librarys-pool.md): a race in Dask's threads or under uvloop kills its actor. **Still open, in whole or in part.**
 - [R805](bugs/R805-threads-id-differs.md): a library's thread ID differs on the next node. **Still open, in whole or in part.**

@@ -15,6 +15,8 @@ from ..climb import experiments
 from ..climb.host import Host
 from ..fleet.run import WARM_UP_S
 from ..machines.barrier import Barrier
+from ..training.collector import LAST_FETCH_TIMEOUT_S
+from ..training.section import PATIENCE_S
 from . import faults, network, vitals
 from .faults import Timetable, Victims
 
@@ -22,8 +24,8 @@ LAUNCH_S = 8
 """For a driver to start, and to reach every node."""
 LOOK_AHEAD_S = 3
 """Checkpoints are counted this long before the first fault."""
-OVERTIME_S = 150
-"""A driver that is still running this long after its timetable has ended is stopped."""
+OVERTIME_S = PATIENCE_S + 2 * LAST_FETCH_TIMEOUT_S + 60
+"""A driver is stopped this long after its timetable has ended. Its own waits leave it a minute to check its answers."""
 
 
 @dataclass(frozen=True)
