@@ -730,7 +730,7 @@ def test_a_transaction_that_is_under_way_does_not_turn_an_actor_to_pickles(tmp_p
     with contextlib.closing(sqlite3.connect(tmp_path / "database")) as database:
         database.execute("create table steps (number)")
         database.execute("insert into steps values (0)")
-        assert not (open_files.unheld(but_for_maps=False) or "").startswith(str(tmp_path))
+        assert not (open_files.unheld() or "").startswith(str(tmp_path))
 
 
 def test_a_call_that_writes_a_file_needs_no_snapshot(idle_testbed, tmp_path):
