@@ -18,10 +18,14 @@ class Watcher:
         return self.library.close(gauge) == self.library.kill(self.pid, 0) == 0
 
 
+def has_image():
+    return any(origin in cli("list", "actors", "--json") for origin in ('"snapshot"', '"savepoint"'))
+
+
 def main():
     start()
     watcher = Watcher.remote()
-    assert until(lambda: get(watcher.is_alive.remote()) and '"snapshot"' in cli("list", "actors", "--json"))
+    assert until(lambda: get(watcher.is_alive.remote()) and has_image())
     old = get(watcher.__ray_call__.remote(lambda it: it.pid))
     kill(node_of("actors", "Watcher"))
     until(lambda: not psutil.pid_exists(old))
