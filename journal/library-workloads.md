@@ -24,3 +24,14 @@ Not traced, and seen on `2bf452a4` or later: `LoguruRotation-async-storm` loses 
 - **That every workload could be given its folder.** That one `mkdir` kept all from snapshots, and hid every other failure. It is now made on first use.
 - **That a node with no cores runs nothing.** An actor that needs none ran there, and wrote to the host's `/mnt`. That node now has disks of its own too.
 - **That a thawed worker makes at most one more write.** With 20 ms or so between writes it made none. With almost none it made 5 to 14, into a version that its successor had since confirmed.
+
+## The run on `1f70f71f`
+
+These have no ID yet, and none was traced.
+
+| Case | What happens | Runs | On `92083cef`, in one run |
+|---|---|---|---|
+| `Hdf5Buffer-async-storm` | The actor dies, since "another process" is said to have written to its file. There is none | 3 of 4 | Exact |
+| `ShellRows-task-storm` | Commands have appended three to six rows too many, mostly with no warning | 4 of 4 | Two, with a warning |
+| `LargeMap-task-storm` | `WorkerCrashedError` | 4 of 4 | A wrong answer |
+| `ShellSession-actor-storm` | The shell keeps another value than it had told, and nothing is said. The disk had just been full | 1 of 4 | Not run |
