@@ -32,7 +32,7 @@ _SIGNAL_CHECK_S = 2.0
 _REPORT = struct.Struct("<iii")
 """A worker's PID, the descriptor whose pipe is enclosed or else `_ENDED`, and its wait status."""
 _ENDED, _PEAK = 0, -1
-_NOT_FORKED = -1
+_NOT_FORKED = -2
 """In place of `_ENDED`, with no PID and the error's number."""
 
 

@@ -34,7 +34,7 @@ pub struct End {
     pub peak_bytes: u64,
 }
 /// The same, with no PID and with the number of an error.
-const NOT_FORKED: i32 = -1;
+const NOT_FORKED: i32 = -2;
 
 pub struct Consoles {
     node: NodeId,
