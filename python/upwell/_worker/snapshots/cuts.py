@@ -33,6 +33,7 @@ from upwell._worker.inputs import locations, made, maps, outside
 from upwell._worker.leftovers import Forks
 from upwell._worker.snapshots import headers, memory, references, restoring, signals, substitutes
 from upwell._worker.snapshots.held_files import HeldFiles
+from upwell._worker.snapshots.own_process import tell_multiprocessing
 from upwell._worker.snapshots.servers import Servers
 from upwell._worker.snapshots.writing import CHAIN_TAG, Declined, Header
 
@@ -403,6 +404,7 @@ class Cuts:
                 process.actor.recovered = True
             process.cuts_tried += 1
             outside.restores += 1
+            tell_multiprocessing(pid)
             locations.note_former_pid(pid)
             Noise.note_former_pid(pid)
             _native.continue_cpu_clocks(process_ns, thread_ns)

@@ -19,7 +19,7 @@ class OwnProcess:
     def after_snapshot(self, *, is_restored: bool) -> None:
         if is_restored:
             self._tell_psutil()
-            self._tell_multiprocessing()
+            tell_multiprocessing(self._pid)
             self._tell_wandb()
 
     def _tell_psutil(self) -> None:
@@ -42,13 +42,16 @@ class OwnProcess:
                     {name: os.getpid() for name, it in vars(kept).items() if "pid" in name and it == self._pid}
                 )
 
-    def _tell_multiprocessing(self) -> None:
-        """It would take this process for a fork, which may neither join those children nor clean up after them."""
-        if util := sys.modules.get("multiprocessing.util"):
-            for owner, name in (
-                (util.process._dangling.copy(), "_parent_pid"),
-                (util._finalizer_registry.copy().values(), "_pid"),
-            ):
-                for kept in owner:
-                    if getattr(kept, name) == self._pid:
-                        setattr(kept, name, os.getpid())
+
+def tell_multiprocessing(former_pid: int) -> None:
+    """It would take this process for a fork, which may neither join those children nor clean up after them."""
+    if util := sys.modules.get("multiprocessing.util"):
+        heap = sys.modules.get("multiprocessing.heap")
+        for owner, name in (
+            (util.process._dangling.copy(), "_parent_pid"),
+            (util._finalizer_registry.copy().values(), "_pid"),
+            ([wrapper._heap] if (wrapper := getattr(heap, "BufferWrapper", None)) else [], "_lastpid"),
+        ):
+            for kept in owner:
+                if getattr(kept, name) == former_pid:
+                    setattr(kept, name, os.getpid())
