@@ -54,6 +54,13 @@ fn with_locked<S, T>(state: &Mutex<S>, act: impl FnOnce(&mut S) -> T) -> T {
     }
 }
 
+/// In a process that has been restored from a cut. It has another ID, but is no fork.
+pub fn resume() {
+    if CLAIMANT_PID.load(Relaxed) != 0 {
+        CLAIMANT_PID.store(process::id(), Relaxed);
+    }
+}
+
 #[pyfunction]
 #[pyo3(signature = (path, *, is_mapped = false, tenure = None))]
 pub fn claim_file(path: PathBuf, is_mapped: bool, tenure: Option<i64>) -> i64 {

@@ -193,7 +193,10 @@ impl CoveredChanges {
 
     #[staticmethod]
     fn end_cut() {
-        RESTORES.fetch_add(is_unsettled().into(), SeqCst);
+        if is_unsettled() {
+            crate::claims::resume();
+            RESTORES.fetch_add(1, SeqCst);
+        }
         CUT_BY.store(0, SeqCst);
     }
 
