@@ -63,3 +63,12 @@ and the run did not end in time. Those machines were also the slowest. A shorter
 - A sibling's writer copies the reference through a socket. Page faults are two fifths of its time, and it could read the store's memory in place.
 - A rollout's savepoint is tried and declined, for its threads, each time that its rest has doubled.
 - Utilisation is now the engine's cost for each step. In one profile the nodes had 16% of the machine, the network's tunnel 5%, the kernel's own threads 9% and the rollouts' watchers 5%.
+
+## On one machine nothing changed
+
+`benchmarks.training --nodes 4 --seconds 20 --kill any` on 32 quiet cores, three runs each in turn. The later commit also has the memory budget, slow copies and fair queues. Every answer was right.
+
+| | Useful, % | Longest stall, s | p99 of tasks; of actor calls, ms, medians |
+|---|---|---|---|
+| `92083cef` | 47.4, 48.7, 49.0 | 3.1, 2.6, 2.9 | 10.8; 12.1 |
+| `c86dc3a6` | 48.7, 48.5, 50.2 | 2.7, 2.6, 1.9 | 10.5; 12.3 |
