@@ -107,3 +107,9 @@ And four nodes that cleared themselves after a minute were slow again within ano
 It had been 3.3 s, and once 9.5. Six runs before this change (`benchmarks.training --nodes 4 --cpus 2 --seconds 20 --kill any`, load 56 to 77) stalled for 1.2 to 6.9 s. In the three whose logs were read, the verdict, the promotion
 and the sending on of the jobs took 80 to 130 ms together. The rest was the replay of a simulator: 48 calls in 1.3 s, 137 in 1.7 s, and in the worst run 569 in 7.0 s. An actor with under ten calls to replay took 0.4 to 0.6 s.
 So that stall is the age of the last checkpoint, and no failure detector can shorten it.
+
+## A full link passed for a slow one
+
+On links of 50 Mbit/s, flow control's own queue made one backup take 9 to 59 ms where the others took 2 to 23. Its copies were moved, which filled more links, in five runs of six of `tests/deployment/test_full_network.py`.
+Asking 30 s of evidence for a link that is under 20 ms, or under ten times slower, left one in six. A bound of 40 ms left none, but missed the simulator's link of 20 ms. So a primary also holds its complaint while its own
+pieces wait an eighth as long. It would be surer for the backup to say that its link is full, which takes a new message.

@@ -451,6 +451,7 @@ impl Node {
             copies::Event::Reaches(shard, reach) => self.change_watermarks(|it| it.note_copy(shard, reach)),
             copies::Event::Log(event) => self.commons.chronicle.unlogged.push(*event),
             copies::Event::Propose(change) => self.coordinator.propose(now, change),
+            copies::Event::Lags { how, .. } if self.commons.blobs.may_explain(now, how) => {}
             copies::Event::Lags { copy, how } => self.coordinator.report_lag(now, copy, how),
             copies::Event::SlowNodeSaved { took } => self.coordinator.note_save(took),
             copies::Event::Promoted { shard, epoch, contents } => {

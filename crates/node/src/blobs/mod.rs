@@ -15,7 +15,9 @@ mod serving;
 use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::watch::{Congestion, Transfers};
-use upwell_protocol::{BlobId, Edition, Failure, Map, PartialBlob, Peer, Piece, Time, View, earliest};
+use upwell_protocol::{
+    BlobId, Duration, Edition, Failure, Map, PartialBlob, Peer, Piece, SlowPart, Slowness, Time, View, earliest,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::entry::Entry;
@@ -28,6 +30,10 @@ use crate::transfer::{Arrival, Downloads, MIN_PIECE_BYTES, RepairWrites, Stock, 
 
 /// A link is congested once it is busy for this much of the time.
 const CONGESTED_SHARE: f64 = 0.5;
+/// The queue on the way to one peer may be this many times as long as the mean for all of them.
+const QUEUEING_SPREAD: u32 = 8;
+/// Flow control keeps queues shorter than this.
+const LONGEST_QUEUE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Blobs {
     entries: Map<BlobId, Entry>,
@@ -94,6 +100,12 @@ impl Blobs {
             queueing: up.queueing(now).max(down.queueing(now)),
             checkpoint_bytes_per_s: self.checkpoint_bytes_per_s,
         }
+    }
+
+    /// Whether this node's own pieces have lately waited so long that transfers may be all that delays a backup's link.
+    pub fn may_explain(&self, now: Time, slowness: Slowness) -> bool {
+        let queue = LONGEST_QUEUE.min(self.congestion(now).queueing * QUEUEING_SPREAD);
+        slowness.cause != SlowPart::Disk && slowness.took() <= queue
     }
 
     pub fn report(&self, now: Time) -> Transfers {

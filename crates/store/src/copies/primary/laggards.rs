@@ -21,6 +21,7 @@ const PERSISTENCE: Duration = Duration::from_millis(2400);
 /// such lateness counts this many times less, and it counts in full only for one that takes [`LONG_PERSISTENCE`].
 const SYNC_DISCOUNT: u32 = 5;
 const LONG_PERSISTENCE: Duration = Duration::from_secs(30);
+const SHORT_QUEUE: Duration = Duration::from_millis(20);
 /// A backup that lags has also lately been late for this many times as long as the best one.
 const OUTLIER_RATIO: u32 = 4;
 
@@ -126,6 +127,11 @@ impl Evidence {
     }
 }
 
+/// Transfers keep a short queue on a link that they fill, and moving copies would only add to it.
+fn may_be_own_queue(how: &Slowness) -> bool {
+    how.cause != SlowPart::Disk && (how.took() < SHORT_QUEUE || !how.is_grave())
+}
+
 fn discount(cause: SlowPart, time: Duration) -> Duration {
     if cause == SlowPart::Link { time } else { time / SYNC_DISCOUNT }
 }
@@ -165,12 +171,12 @@ impl Laggards {
     }
 
     fn end_period(&mut self, period: Duration) -> Vec<(Peer, Slowness)> {
-        let mut lagging = self.outliers(period, PERSISTENCE, |record| &mut record.discounted);
-        lagging.extend(self.outliers(period, LONG_PERSISTENCE, |record| &mut record.full));
+        let lagging = self.outliers(period, PERSISTENCE, |record| &mut record.discounted);
+        let lagging_for_long = self.outliers(period, LONG_PERSISTENCE, |record| &mut record.full);
         let evidence = self.records.iter_mut().map(|(peer, record)| (*peer, std::mem::take(&mut record.evidence)));
         evidence
-            .filter(|(peer, _)| lagging.contains(peer))
             .filter_map(|(peer, it)| Some((peer, it.slowness()?)))
+            .filter(|(peer, how)| lagging_for_long.contains(peer) || (lagging.contains(peer) && !may_be_own_queue(how)))
             .collect()
     }
 
