@@ -193,6 +193,31 @@ def test_a_call_that_was_shown_is_kept_though_a_task_of_its_own_keeps_crashing(t
         upwell.kill(server, no_restart=False)
 
 
+def test_a_call_is_not_failed_again_if_its_actor_ends_while_it_is_unwound():
+    @remote(num_cpus=0)
+    class Account:
+        def pay(self, book):
+            try:
+                get(book.add.remote("paid"))
+                time.sleep(600)
+            finally:
+                time.sleep(600)
+
+    account, book = Account.remote(), Book.remote()
+    paying = account.pay.remote(book)
+    until(lambda: get(book.add.remote()))
+    upwell.cancel(paying)
+    upwell.kill(account, no_restart=False)
+    upwell.wait([paying])
+    # A second answer would release a result that nobody holds.
+    del paying
+    get(book.add.remote())
+    upwell.kill(account)
+    with pytest.raises(upwell.exceptions.ActorDiedError, match="killed"):
+        get(account.__ray_ready__.remote(), timeout=20)
+    assert get(book.add.remote()) == ["paid"]
+
+
 def test_an_actor_that_cannot_live_with_what_it_has_shown_dies():
     @remote(num_cpus=0)
     class Account:

@@ -414,6 +414,9 @@ impl Job {
 
     /// Leaves only a tombstone of the actor. Returns the calls that will now never be answered.
     pub(super) fn bury(&mut self, death: Failure) -> Vec<Arc<Spec>> {
+        // A call that is being unwound is open, but its caller has had its answer.
+        let answered: Vec<_> = self.calls_to_unwind().collect();
+        answered.into_iter().for_each(|index| self.step_mut(index).progress = Progress::Skipped);
         let actor = self.actor.as_mut().expect("a task leaves no tombstone");
 
         self.barriers.clear();
