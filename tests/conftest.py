@@ -3,6 +3,7 @@
 import collections
 import os
 import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -85,6 +86,12 @@ def home(tmp_path, monkeypatch):
     """Where the command keeps keys, in place of the user's own folder."""
     monkeypatch.setenv("UPWELL_HOME", str(tmp_path / "home"))
     return tmp_path / "home"
+
+
+@pytest.fixture
+def stderr(capfd):
+    """All that the test has printed there so far. `readouterr()` would lose what another thread prints as it reads."""
+    return lambda: Path("/proc/self/fd/2").read_bytes().decode(errors="replace")
 
 
 @pytest.fixture

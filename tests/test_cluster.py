@@ -108,10 +108,10 @@ def test_a_dead_address_is_a_clear_error(disconnected):
     assert not upwell.is_initialized()
 
 
-def test_a_driver_that_waits_for_each_save_is_told_about_batches(on_cluster, capsys):
+def test_a_driver_that_waits_for_each_save_is_told_about_batches(on_cluster, stderr):
     def submit_and_look():
         for number in range(100):
             echo.remote(number)
-        return "upwell.batch()" in capsys.readouterr().err
+        return "upwell.batch()" in stderr()
 
     until(submit_and_look)

@@ -251,10 +251,10 @@ def test_a_pool_is_pickled_unless_it_has_an_initialiser():
         assert done.stderr.count("PoolActor cannot be checkpointed") == warnings
 
 
-def test_work_that_no_node_can_fit_says_so(capsys):
+def test_work_that_no_node_can_fit_says_so(stderr):
     upwell.init(num_cpus=1)
     _waiting = echo.options(num_cpus=64).remote(1)
-    until(lambda: "echo" in capsys.readouterr().err)
+    until(lambda: "echo" in stderr())
 
 
 def test_auto_finds_the_cluster_in_the_usual_folder(monkeypatch, tmp_path):

@@ -7,19 +7,11 @@ import subprocess
 import threading
 
 import psutil
-import pytest
 
 import upwell
 from support import on_node, run_script, until
 from upwell._bars import Bars
 from upwell.util import placement_group
-
-
-@pytest.fixture
-def stderr(capfd):
-    """All that has been printed there so far."""
-    pieces = []
-    return lambda: pieces.append(capfd.readouterr().err) or "".join(pieces)
 
 
 def elsewhere(cluster):

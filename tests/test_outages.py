@@ -42,18 +42,16 @@ def kill_copies(cluster, home):
     return nodes
 
 
-def await_warning(capfd, ref, words):
+def await_warning(stderr, ref, words):
     """Waits for `ref`, as a program would, until the words are printed."""
-    printed = []
 
     def is_printed():
         with pytest.raises(GetTimeoutError):
             get(ref, timeout=7)
-        printed.append(capfd.readouterr().err)
-        return words in "".join(printed)
+        return words in stderr()
 
     until(is_printed)
-    return "".join(printed)
+    return stderr()
 
 
 def work_on_third_node(cluster, gate):
@@ -66,11 +64,11 @@ def work_on_third_node(cluster, gate):
     return counter, task, large
 
 
-def test_work_waits_for_a_shard_and_says_why_and_resumes_when_its_copies_return(cluster, tmp_path, capfd):
+def test_work_waits_for_a_shard_and_says_why_and_resumes_when_its_copies_return(cluster, tmp_path, stderr):
     counter, task, large = work_on_third_node(cluster, tmp_path / "gate")
     holders = kill_copies(cluster, cluster.nodes()[2]["id"])
     call = counter.add.remote()
-    warning = await_warning(capfd, call, "has no copy in reach")
+    warning = await_warning(stderr, call, "has no copy in reach")
     assert all(node["id"] in warning for node in holders)
     assert "has no copy in reach" in cluster.command("status")
     assert get(echo.remote("the rest carries on")) == "the rest carries on"
@@ -103,11 +101,11 @@ def test_once_a_loss_is_final_what_depends_on_it_fails_and_the_rest_carries_on(c
     cluster.command("drain", home)
 
 
-def test_a_driver_is_told_when_its_own_shard_is_out_of_reach_and_when_it_is_lost(cluster, tmp_path, capfd):
+def test_a_driver_is_told_when_its_own_shard_is_out_of_reach_and_when_it_is_lost(cluster, tmp_path, stderr):
     task = once_exists.remote(tmp_path / "gate")
     home = here()
     kill_copies(cluster, home)
-    await_warning(capfd, task, "cut off from its shard")
+    await_warning(stderr, task, "cut off from its shard")
     cluster.command("declare-lost", home)
     with pytest.raises(SessionLost, match="gone for good"):
         get(task)
@@ -134,12 +132,12 @@ def test_names_outlive_the_shard_that_kept_them(cluster):
     assert get(named.remote(5).add.remote()) == 6
 
 
-def test_a_driver_that_leaves_a_frozen_node_is_not_taken_for_dead_when_that_wakes(cluster, tmp_path, capfd):
+def test_a_driver_that_leaves_a_frozen_node_is_not_taken_for_dead_when_that_wakes(cluster, tmp_path, stderr):
     copies = copies_of(cluster, here())
     others = [node for node in cluster.nodes() if node["id"] not in {copy["id"] for copy in copies}]
     task = once_exists.remote(tmp_path / "gate", "done")
     send(copies, signal.SIGSTOP)
-    await_warning(capfd, task, "cut off from its shard")
+    await_warning(stderr, task, "cut off from its shard")
     # The copies get a moment in which to save, before they hear that they were given up.
     send(others, signal.SIGSTOP)
     send(copies, signal.SIGCONT)
@@ -179,7 +177,7 @@ def test_a_driver_that_gives_up_waiting_for_its_welcome_is_not_taken_for_dead(ow
     assert driver.wait(PATIENCE_S) == 0
 
 
-def test_a_driver_is_told_when_its_shard_lacks_a_second_copy(own_cluster, capfd):
+def test_a_driver_is_told_when_its_shard_lacks_a_second_copy(own_cluster, stderr):
     own_cluster.up(2, 1)
     upwell.init(own_cluster.address)
     assert get(echo.remote(0)) == 0
@@ -188,7 +186,7 @@ def test_a_driver_is_told_when_its_shard_lacks_a_second_copy(own_cluster, capfd)
     until(lambda: not is_running(other["pid"]))
     with upwell.batch():
         task = echo.remote(1)
-        assert other["id"] in await_warning(capfd, task, "is not saving")
+        assert other["id"] in await_warning(stderr, task, "is not saving")
         own_cluster.command("up")
     assert get(task) == 1
 

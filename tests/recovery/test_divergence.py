@@ -150,9 +150,10 @@ def test_an_actor_may_go_on_with_a_warning_and_repeats_no_call(idle_testbed, cap
     upwell.get([fickle.forward.remote(None), fickle.forward_large.remote(None), fickle.reply.remote(None)])
     idle_testbed.kill_node_of("Fickle")
     assert upwell.get(fickle.all_places.remote()) == [1, 2]
-    assert capfd.readouterr().err.count("Fickle.forward was run again") == 1
     assert len(upwell.get(sink.all.remote())) == 2
     assert len(divergences(idle_testbed)) == 1
+    upwell.shutdown()  # A thread does the printing.
+    assert capfd.readouterr().err.count("Fickle.forward was run again") == 1
 
 
 @pytest.mark.parametrize("opens_device", [False, True])
@@ -191,10 +192,10 @@ def feed(sink, path, after_crash=3):
 def test_a_task_that_differs_repeats_no_call_and_its_driver_is_told(testbed, tmp_path, capfd, after_crash, difference):
     sink = Sink.remote()
     assert upwell.get(feed.remote(sink, tmp_path / "ran", after_crash)) == "done"
-    shown = capfd.readouterr().err
     (warning,) = divergences(testbed)
-    assert warning in shown and difference in warning
     assert len(upwell.get(sink.all.remote())) == 3
+    upwell.shutdown()  # A thread does the printing.
+    assert warning in capfd.readouterr().err and difference in warning
 
 
 def test_calls_in_another_order_each_get_their_own_reply(testbed, tmp_path):
