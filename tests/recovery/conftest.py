@@ -20,7 +20,7 @@ def idle_testbed(request, own_cluster):
     cloudpickle.unregister_pickle_by_value(module)
     try:
         if upwell.is_initialized() and not testbed.has_shown_warnings:
-            assert testbed.warnings() == [], "a program that recovers exactly is warned of nothing"
+            assert not (told := testbed.warnings()), f"a program that recovers exactly is warned of nothing: {told}"
     finally:
         upwell.shutdown()
         testbed.stop()

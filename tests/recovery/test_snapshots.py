@@ -22,6 +22,7 @@ import numpy as np
 import pytest
 
 import upwell
+from recovery.testbed import all_warnings
 from support import on_node, run_upwell, until
 from upwell._worker.inputs import made
 from upwell._worker.snapshots import open_files, writing
@@ -529,7 +530,7 @@ def test_what_no_snapshot_can_hold_is_named(testbed):
 
     listener = Listener.remote()
     listener.run.remote()
-    (warning,) = until(testbed.warnings)
+    (warning,) = until(all_warnings)
     assert "Listener.run runs for long, and can have no snapshot" in warning and "socket" in warning
     assert testbed.listed("Listener")[0]["restores_from"] == "constructor"
 

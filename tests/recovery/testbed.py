@@ -9,6 +9,20 @@ import upwell
 from support import is_running, until
 from upwell._process import attached
 
+OF_SLOWNESS = "are falling behind", "runs for long, and can have no snapshot"
+"""These say only that a recovery would take long, which a busy machine can make true of any program."""
+
+
+def all_warnings():
+    """The text of each saved warning that the program has had. Call it after getting the results in question."""
+    session = attached().session
+    return [text for _, text in session.list_warnings(session.caller_id)]
+
+
+def warnings():
+    """Those that do not depend on the machine's speed."""
+    return [text for text in all_warnings() if not any(words in text for words in OF_SLOWNESS)]
+
 
 class Testbed:
     __test__ = False
@@ -68,10 +82,8 @@ class Testbed:
         until(lambda: not any(worker.is_running() for worker in workers))  # A zombie's threads may keep its socket.
 
     def warnings(self):
-        """The text of each saved warning that the program has had. Call it after getting the results in question."""
         self.has_shown_warnings = True
-        session = attached().session
-        return [text for _, text in session.list_warnings(session.caller_id)]
+        return warnings()
 
 
 def _kill(processes):

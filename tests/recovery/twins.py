@@ -6,7 +6,7 @@ import cloudpickle
 import pytest
 
 import upwell
-from upwell._process import attached
+from recovery.testbed import warnings
 
 STEPS = 3
 
@@ -27,11 +27,6 @@ def replies_of(cls, *args, is_killed, checkpoint="every_call"):
             upwell.kill(actor, no_restart=False)
     upwell.kill(actor)
     return replies
-
-
-def warnings():
-    session = attached().session
-    return [text for _, text in session.list_warnings(session.caller_id)]
 
 
 def assert_same_as_twin(cls, *args):
