@@ -94,9 +94,25 @@ def until(condition):
     """Returns the condition's first true value."""
     deadline = time.monotonic() + PATIENCE_S
     while not (value := condition()):
-        assert time.monotonic() < deadline, "the condition never came true"
+        assert time.monotonic() < deadline, f"the condition never came true:\n{_seen_by(condition)}"
         time.sleep(0.005)
     return value
+
+
+def _seen_by(condition):
+    """Tries it once more, and tells what it and the functions that it calls return."""
+    seen, own = [], sys._getframe()
+
+    def note(frame, event, value):
+        if event == "return" and own in (frame.f_back, frame.f_back.f_back):
+            seen.append(f"{frame.f_code.co_name}() gave {value!r:.3000}")
+
+    sys.setprofile(note)
+    try:
+        condition()
+    finally:
+        sys.setprofile(None)
+    return "\n".join(seen[-10:])
 
 
 def is_running(pid):
