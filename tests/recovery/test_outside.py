@@ -1238,6 +1238,29 @@ def test_a_replay_is_told_the_same_of_an_open_file_and_of_its_locks(testbed, fol
     assert once(testbed, work) == (1, True)
 
 
+def read_natively(descriptor, size_bytes, offset):
+    count = os.preadv(descriptor, [data := bytearray(size_bytes)], offset)
+    return data[:count]
+
+
+@pytest.mark.parametrize("is_native", [False, True])
+def test_a_replay_has_what_was_read_by_the_number_of_a_long_log_and_appends_nothing(testbed, folder, is_native):
+    (folder / "log").write_bytes(bytes(1 << 20) + b"first")
+
+    def work():
+        with open(folder / "log", "a+b") as file:
+            seen = (read_natively if is_native else os.pread)(file.fileno(), 99, 1 << 20)
+            file.write(b" own")
+        return seen
+
+    def overwrite():
+        with open(folder / "log", "r+b") as file:
+            os.pwrite(file.fileno(), b"later", 1 << 20)
+
+    assert once(testbed, work, overwrite) == b"first"
+    assert (folder / "log").read_bytes()[1 << 20 :] == b"later own"
+
+
 def test_httpx_begins_to_send_a_long_body_before_it_has_ended(testbed):
     @upwell.remote
     def upload():

@@ -44,6 +44,7 @@ from upwell._worker.inputs.sites import Author
 
 _USES = {
     "read": Handle.read,
+    "pread": Handle.read_at,
     "write": Handle.write,
     "pwrite": Handle.write_at,
     "lseek": Handle.seek,

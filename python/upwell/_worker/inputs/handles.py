@@ -33,6 +33,8 @@ _SHARE_READ = 16
 """...and a larger one once one part in this many has been read..."""
 _MAX_EXPOSED_BYTES = 32 << 20
 """...or once native code is given its number, if it is no larger than this. That code may want little of it."""
+_MAX_EXPOSED_LOG_BYTES = 32 << 10
+"""A file that is open for appending would be recorded at each of its sizes. Beyond this, a native read is noise."""
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
 _MARK = struct.Struct("<4Q")
 """An attribute of a file, which says how far a run of appends has come: their branch, the handle's bytes before and
@@ -159,7 +161,7 @@ class Handle:
         self._read_bytes = 0
         self._kept: tuple[int, int] | None = None
         """The size and the age that the real file had when it was recorded whole."""
-        self._is_too_large = self._is_copy = self._is_superseded = False
+        self._is_long_log = self._is_too_large = self._is_copy = self._is_superseded = False
         by_descriptor[descriptor] = self
 
     def begin(self, size_bytes: int, *, is_logged: bool) -> None:
@@ -240,6 +242,17 @@ class Handle:
         outside.touch(len(data))
         return data
 
+    def read_at(self, size_bytes: int, offset: int) -> bytes:
+        def read_live() -> bytes:
+            self._go_live()
+            return pread(self.descriptor, size_bytes, offset)
+
+        if not self._is_long_log or not Recorder.is_recording():
+            return pread(self.descriptor, size_bytes, offset)
+        data = outside.observe(site_of(self._reads, size_bytes, offset), read_live)
+        outside.touch(len(data))
+        return data
+
     def readall(self) -> bytes:
         return self.read()
 
@@ -282,7 +295,10 @@ class Handle:
             return self._look_again(past[0])
         self._go_live()
         size_bytes, _ = version = _version(self.descriptor)
-        if size_bytes > min(limit_bytes, Recorder.room_bytes()):
+        if self._is_writable and self._flags & os.O_APPEND and size_bytes > _MAX_EXPOSED_LOG_BYTES and Noise.has_net():
+            self._is_long_log = True
+            record(site, size_bytes)
+        elif size_bytes > min(limit_bytes, Recorder.room_bytes()):
             self._is_too_large = True
             outside.touch_unrecorded()
             record(site, _sight(self.descriptor))
@@ -291,8 +307,13 @@ class Handle:
             self._kept = None if self._is_writable else version
             outside.touch(size_bytes)
 
-    def _look_again(self, entry: bytes | Summary | _Sighting) -> None:
-        if isinstance(entry, _Sighting):
+    def _look_again(self, entry: int | bytes | Summary | _Sighting) -> None:
+        if isinstance(entry, int):
+            self._is_long_log = True
+            if not self._is_real and self._is_over():
+                with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
+                    _write_at(self.descriptor, _read_at(real.fileno(), entry, 0), 0)
+        elif isinstance(entry, _Sighting):
             self._is_too_large = True
             try:
                 if not self.await_file:
@@ -661,7 +682,7 @@ class Handle:
 
     def _tell_net(self) -> None:
         """What native code does with its number needs no image if a replay would find the same, or make it afresh."""
-        if self._is_exposed and self._step == _current_step() and not self._is_too_large:
+        if self._is_exposed and self._step == _current_step() and not (self._is_too_large or self._is_long_log):
             Noise.mark_as_recorded(self.descriptor, self._is_author)
 
     def _tell(self) -> None:
