@@ -8,15 +8,18 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.climb.host import RACKS
 from benchmarks.full_size.faults import Victims
 
 ROOT = Path(__file__).parent.parent
 
 
-def test_fifty_nodes_die_twice_and_no_host_is_struck_again():
-    victims = Victims.draw(hosts=250, nodes_each=8, seed=0)
+def test_fifty_nodes_die_with_the_leader_and_then_a_rack_and_no_host_is_struck_again():
+    victims = Victims.draw(hosts=250, nodes_each=8, seed=0, leaders={3: 5})
     assert (len(victims.lose_a_node), len(victims.die), len(victims.are_cut_off)) == (50, 7, 25)
     assert len({0, *victims.lose_a_node, *victims.die, *victims.are_cut_off}) == 1 + 50 + 7 + 25
+    assert victims.lose_a_node[3] == 5
+    assert len({host % RACKS for host in victims.die}) == 1
 
 
 @pytest.mark.timeout(600)

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from ..training.engines import Engine
-from .host import Host
+from .host import FIRST_PORT, Host
 
 SIMULATORS_EACH_NODE = 20
 POLL_PERIOD_S = 0.5
@@ -60,6 +60,14 @@ def _whole_nodes(host: Host) -> int:
     shards = _status(host.address).get("shards", [])
     copies = max([2, *(len(shard["backups"]) for shard in shards if shard["primary"] == shard["home"])])
     return sum(shard["primary"] == shard["home"] and len(shard["backups"]) >= min(copies, 3) for shard in shards)
+
+
+def leaders(host: Host) -> list[tuple[int, int]]:
+    """The host and the slot of Upwell's leader. Ray has none that it could do without."""
+    nodes = _status(host.address)["nodes"] if host.engine == "upwell" else []
+    addresses = [host.ip(index) for index in range(len(host.names))]
+    endpoints = (node["endpoint"].split(":") for node in nodes if "leader" in node["roles"])
+    return [(addresses.index(address), int(port) - FIRST_PORT) for address, port in endpoints]
 
 
 def tasks_started(host: Host) -> int:

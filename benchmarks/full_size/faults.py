@@ -8,7 +8,7 @@ import time
 from dataclasses import dataclass
 
 from ..climb import witness
-from ..climb.host import Host
+from ..climb.host import RACKS, Host
 from . import network
 
 DEAD_SHARE = 50 / 2000
@@ -32,17 +32,24 @@ class Timetable:
 
 @dataclass(frozen=True)
 class Victims:
-    """Hosts, by their places in the list. No host is struck twice, and never the first, which has the drivers."""
+    """Hosts, by their places in the list. None is struck twice. The first has the drivers, and loses only a leader."""
 
-    lose_a_node: list[int]
+    lose_a_node: dict[int, int]
+    """With the slot of that node."""
     die: list[int]
     are_cut_off: list[int]
 
     @staticmethod
-    def draw(hosts: int, nodes_each: int, seed: int) -> "Victims":
-        others = iter(random.Random(seed).sample(range(1, hosts), hosts - 1))
-        shares = DEAD_SHARE * nodes_each, DEAD_SHARE, CUT_OFF_SHARE
-        return Victims(*(sorted(next(others) for _ in range(math.ceil(round(hosts * it, 6)))) for it in shares))
+    def draw(hosts: int, nodes_each: int, seed: int, leaders: dict[int, int]) -> "Victims":
+        """The nodes that die include the `leaders`, and the hosts that die are one of the largest racks."""
+        chance = random.Random(seed)
+        racks = [rack for first in range(1, RACKS) if leaders.keys().isdisjoint(rack := range(first, hosts, RACKS))]
+        die = chance.choice([rack for rack in racks if len(rack) == len(racks[0])])
+        others = [index for index in range(1, hosts) if index not in die and index not in leaders]
+        chance.shuffle(others)
+        deaths, cut_off = (math.ceil(round(hosts * it, 6)) for it in (DEAD_SHARE * nodes_each, CUT_OFF_SHARE))
+        bereft = sorted(others.pop() for _ in range(deaths - len(leaders)))
+        return Victims(leaders | {it: it % nodes_each for it in bereft}, list(die), sorted(others[:cut_off]))
 
 
 def suffer(host: Host, victims: Victims, timetable: Timetable, start_s: float) -> dict | None:
@@ -52,7 +59,7 @@ def suffer(host: Host, victims: Victims, timetable: Timetable, start_s: float) -
         host.signal_all(signal.SIGSTOP, start_s + timetable.machines_die)
         return None
     if host.index in victims.lose_a_node:
-        host.signal_all(signal.SIGSTOP, start_s + timetable.nodes_die, slots=[_doomed_slot(host)])
+        host.signal_all(signal.SIGSTOP, start_s + timetable.nodes_die, slots=[victims.lose_a_node[host.index]])
     beyond = [host.ip(index) for index in range(len(host.names)) if (index in victims.are_cut_off) != is_cut_off]
     testimony = None
     if is_cut_off:
@@ -68,10 +75,6 @@ def revive(host: Host, victims: Victims) -> None:
     if host.index in victims.die:
         host.signal_all(signal.SIGKILL)
     elif host.index in victims.lose_a_node:
-        host.signal_all(signal.SIGKILL, slots=[_doomed_slot(host)])
+        host.signal_all(signal.SIGKILL, slots=[victims.lose_a_node[host.index]])
     time.sleep(1)
     host.up()
-
-
-def _doomed_slot(host: Host) -> int:
-    return host.index % host.nodes_each

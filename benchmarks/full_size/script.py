@@ -47,7 +47,7 @@ class Script:
         self._host, self._settings, self._is_first = host, settings, host.index == 0
         self._addresses = [host.ip(index) for index in range(len(host.names))]
         self._barrier = Barrier(self._addresses, host.index, Path(os.environ["UPWELL_KEY_FILE"]).read_bytes())
-        self._victims = Victims([], [], [])
+        self._victims = Victims({}, [], [])
         self._runs = 0
 
     @property
@@ -88,7 +88,7 @@ class Script:
     def _up(self) -> dict:
         """Starts the cluster, or brings back the victims of the last run."""
         faults.revive(self._host, self._victims)
-        self._victims = Victims([], [], [])
+        self._victims = Victims({}, [], [])
         is_whole = self._is_first and experiments.await_whole(self._host, self._settings.patience_s)
         self._barrier.gather()
         return {"whole": is_whole, "nodes_exited": sum(self._barrier.gather(self._host.nodes_down()))}
@@ -100,7 +100,8 @@ class Script:
     def _main_job(self, *flags: str) -> dict:
         """Each node first makes a deep chain, which a survivor reads once its node has died."""
         settings, timetable, self._runs = self._settings, self._settings.timetable, self._runs + 1
-        self._victims = Victims.draw(len(self._addresses), self._host.nodes_each, settings.seed + self._runs)
+        leaders = dict(self._barrier.gather(self._is_first and experiments.leaders(self._host))[0])
+        self._victims = Victims.draw(len(self._addresses), self._host.nodes_each, settings.seed + self._runs, leaders)
         launch_s = self._barrier.gather(time.time())[0] + settings.chains_s
         start_s = launch_s + settings.warm_up_s
         self._note("timetable", {"start_s": start_s, **vars(timetable), **vars(self._victims)})
