@@ -159,6 +159,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F691](bugs/F691-back-on-an-old-disk.md): a job took its own stale files for another's.
 - [F800](bugs/F800-native-update-is-made-twice.md): a model that native code updates gets a round twice. **Still open, in whole or in part.**
 - [F801](bugs/F801-own-folder-prevents-snapshots.md): RocksDB on its machine's own disk keeps a job from snapshots. **Still open, in whole or in part.**
+- [F941](bugs/F941-own-large-map.md): a plain actor adds twice to a large map that it has made. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -397,6 +398,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S25](bugs/S25-inputs-fill-the-disk.md): recorded inputs filled the disks, and every node stopped. **Still open, in whole or in part.**
 - [S60](bugs/S60-two-voters-to-forget.md): with two voters gone, the commands that `upwell status` gave did not bring the cluster back.
 - [S420](bugs/S420-backup-and-empty-disk.md): an old backup and an empty disk outvoted the good machine.
+- [S940](bugs/S940-damaged-swap-file.md): damage to a swap file changes answers. **Still open, in whole or in part.**
 - [S70](bugs/S70-large-input-left-out.md): on a short disk a command's output was not recorded, and one death then killed the actor.
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.

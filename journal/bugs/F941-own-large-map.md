@@ -1,0 +1,7 @@
+# F941: a plain actor added twice to a large map that it had made
+
+**How it showed.** Its constructor made a map of 48 MB, and each call added to it. The stores of a call whose worker was killed were undone the first time, and not the second.
+
+**Found by** the workload `LargeMap`, in a plain actor and in a task. The loss of their machines left both exact.
+
+**Test.** `tests/bugs/files/actor_adds_to_its_own_large_map.py`.
