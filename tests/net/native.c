@@ -1,9 +1,11 @@
 // What a library might do. No call that matters goes through a function that a hook on the C library could see.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -189,3 +191,41 @@ int race(void) {
     pthread_join(thread, 0);
     return count;
 }
+
+enum { BY_ENTROPY, BY_CLOCK, BY_DEVICE };
+enum { FOLDER, FILE_AFRESH, COMMAND };
+static struct { char folder[512]; int source, kind; } order;
+
+void prepare_change(const char *folder, int source, int kind) {
+    snprintf(order.folder, sizeof order.folder, "%s", folder);
+    order.source = source, order.kind = kind;
+}
+
+// Its name is one that nobody has been told.
+void *change(void *unused) {
+    char path[600], command[700];
+    long number = order.source == BY_CLOCK ? read_clock(CLOCK_REALTIME) : order.source == BY_ENTROPY ? draw() : 0;
+    if (order.source == BY_DEVICE) {
+        long device = raw(SYS_open, (long)"/dev/urandom", O_RDONLY, 0);
+        raw(SYS_read, device, (long)&number, sizeof number), close(device);
+    }
+    sprintf(path, "%s/%lx", order.folder, number), sprintf(command, "mkdir -p %s", path);
+    if (order.kind == FOLDER) total = raw(SYS_mkdir, (long)path, 0700, 0) ? -1 : 1;
+    if (order.kind == FILE_AFRESH) total = close(raw(SYS_open, (long)path, O_WRONLY | O_CREAT | O_TRUNC, 0600)) ? -1 : 1;
+    if (order.kind == COMMAND) total = system(command) ? -1 : 1;
+    return 0;
+}
+
+void change_in_thread(void) {
+    pthread_t thread;
+    pthread_create(&thread, 0, change, 0), pthread_join(thread, 0);
+}
+
+static void change_for_signal(int signal) { change(0); }
+
+void change_in_handler(void) {
+    signal(SIGALRM, change_for_signal);
+    ualarm(20000, 0);
+}
+
+long outcome_of_change(void) { return total; }

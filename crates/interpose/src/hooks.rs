@@ -7,10 +7,10 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use crate::Syscall;
+use crate::{Output, Syscall};
 
 pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
-pub(crate) static BEFORE_OUTSIDE_CHANGE: OnceLock<fn()> = OnceLock::new();
+pub(crate) static OUTPUT_GATE: OnceLock<fn(&Syscall, Output)> = OnceLock::new();
 pub(crate) static REWRITER: OnceLock<Rewriter> = OnceLock::new();
 static MEMORY_WATCHER: OnceLock<MemoryWatcher> = OnceLock::new();
 static WATCHES_MEMORY: AtomicBool = AtomicBool::new(false);
@@ -46,8 +46,8 @@ pub fn set_observer(observer: &'static dyn Observer) {
 /// It is called ahead of each call that another process might notice, unless that is claimed or the observer accounts for it.
 ///
 /// This one may allocate. For a `fork` it is called before that takes its locks, and for standard error not at all.
-pub fn set_before_outside_change(hook: fn()) {
-    BEFORE_OUTSIDE_CHANGE.get_or_init(|| hook);
+pub fn set_output_gate(hold: fn(&Syscall, Output)) {
+    OUTPUT_GATE.get_or_init(|| hold);
 }
 
 /// May change the arguments of a call that does not wait. A path that it points one to must lie in the buffer.

@@ -20,15 +20,15 @@ mod report;
 use std::ffi::c_long;
 
 pub use self::hooks::{
-    Observer, Reading, Rewriter, Verdict, set_before_outside_change, set_clock_recorder, set_memory_watcher,
-    set_observer, set_rewriter,
+    Observer, Reading, Rewriter, Verdict, set_clock_recorder, set_memory_watcher, set_observer, set_output_gate,
+    set_rewriter,
 };
 pub use self::platform::{
     adopt_thread, arm, disarm, exempt, is_accounted_for, is_claimed, is_in_handler, is_installed, is_rewritten,
     is_unknown, is_up, mark_as_closed, mark_as_output, mark_as_recorded, note_secret, obstacle, prepare, read_memory,
     resume_wait, set_claimed, set_excuse, start, take_secret, watch_for_secrets,
 };
-pub use self::report::{Cause, cause, count, note, set_listener, take, take_threads};
+pub use self::report::{Cause, cause, count, note, set_listener, take, take_draw, take_threads};
 
 /// A system call that has been caught.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +50,17 @@ pub enum Effect {
     Input,
     /// Another process might notice it.
     Change,
+}
+
+/// What a call that others might notice can show them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// Only that the process has come so far, or what is printed, or what a replay would write afresh.
+    Repeatable,
+    /// Anything, by a pipe, a socket, a signal or a device.
+    Message,
+    /// Anything, by a file or a new process.
+    Lasting,
 }
 
 /// How much of what a thread does is somebody else's to account for, whether or not it is claimed.

@@ -15,6 +15,7 @@ pub(crate) const THREAD_RAN: c_long = -2;
 pub(crate) const THREAD_ESCAPED: c_long = -3;
 
 pub(crate) static IS_NOTED: AtomicBool = AtomicBool::new(false);
+pub(crate) static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
 static HAS_THREAD_RUN: AtomicBool = AtomicBool::new(false);
 /// Threads of native libraries that are not waiting.
 pub(crate) static RUNNING_THREADS: AtomicU32 = AtomicU32::new(0);
@@ -63,6 +64,11 @@ pub(crate) fn note_at(number: c_long, caller: usize, stack: usize) {
 /// Whether any call has been noted since last time.
 pub fn take() -> bool {
     take_flag(&IS_NOTED) | HAS_ESCAPED.load(SeqCst)
+}
+
+/// Whether the process has been given entropy, or the time of day, that nobody has recorded, since last time.
+pub fn take_draw() -> bool {
+    HAS_DRAWN.load(SeqCst) && HAS_DRAWN.swap(false, SeqCst)
 }
 
 /// Whether any thread of a native library has run since last time, or is running now.

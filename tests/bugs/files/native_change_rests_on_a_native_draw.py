@@ -1,5 +1,4 @@
-# Bug F480: open.
-# Symptom: "folders: got 2, expected"
+# Bug F480: fixed.
 """A task has C draw a name and make a folder of that name, and loses its node before any call. Its replay
 draws another, and makes a second folder. Right: there is one."""
 

@@ -187,8 +187,8 @@ impl Inputs {
         self.steps.values().any(StepInputs::is_behind)
     }
 
-    pub(crate) fn has_news(&self, step: TaskId) -> bool {
-        self.steps.get(&step).is_some_and(|inputs| inputs.tape.has_news())
+    pub(crate) fn with_news(&self, with_native_clocks: bool) -> impl Iterator<Item = TaskId> {
+        self.changed.iter().copied().filter(move |step| self.steps[step].tape.has_news(with_native_clocks))
     }
 
     pub fn take_saved_items(&mut self, step: TaskId) -> Vec<(u32, Fingerprint)> {

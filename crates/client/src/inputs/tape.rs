@@ -269,9 +269,9 @@ impl Tape {
         unread.into_iter().for_each(|key| self.record(key, |_| {}));
     }
 
-    /// Whether anything is yet to be logged but native code's clocks, which libraries read between any two writes.
-    pub fn has_news(&self) -> bool {
-        self.changed.iter().any(|key| key.0 != NATIVE && *key != ANCHORS)
+    /// Whether anything is yet to be logged.
+    pub fn has_news(&self, with_native_clocks: bool) -> bool {
+        self.changed.iter().any(|key| (with_native_clocks || key.0 != NATIVE) && *key != ANCHORS)
     }
 
     pub fn fresh_bytes(&self) -> usize {

@@ -62,6 +62,13 @@ impl Inputs {
     }
 }
 
+/// Those that are running, unanswered, and have inputs that are yet to be logged.
+fn steps_with_news(state: &State, with_native_clocks: bool) -> impl Iterator<Item = TaskId> {
+    let is_open =
+        |id: &TaskId| state.session.work().reader(Context::of(*id)).is_some_and(|(it, _)| it.id == *id && !it.finished);
+    state.session.inputs.with_news(with_native_clocks).filter(is_open)
+}
+
 impl Worker<'_> {
     /// A worker's session ends with its node.
     pub fn connect(socket: &str, variables: Variables) -> Result<Session, Error> {
@@ -117,23 +124,26 @@ impl Worker<'_> {
 
     /// For any thread that is about to change the outside in a way that nothing logs. A step may be begun before its
     /// submission is saved, and a recovery could then give it other arguments, or not have it at all. Nor would it repeat
-    /// what the step has drawn since its last output.
-    ///
-    /// If the node has gone the process ends here, as it was about to.
-    pub fn await_saved_order(self, has_interpreter: bool) {
-        let Ok(mut state) = self.0.author.exchange.lock() else { return };
-        let orders = Some(state.pool.orders);
+    /// what any of the job's threads has read since its last output.
+    pub fn has_unsaved_past(self, with_native_clocks: bool) -> bool {
+        let Ok(state) = self.0.author.exchange.lock() else { return false };
         let is_needless = !self.0.author.saves || state.session.program_for(self.0.author.contexts.get()).runs_ahead;
-        let reader = state.session.work().reader(self.0.author.contexts.get()).filter(|(step, _)| !step.finished);
-        let drawer = reader.map(|(step, _)| step.id).filter(|step| state.session.inputs.has_news(*step));
-        if is_needless || (state.pool.saved_orders >= orders && drawer.is_none()) {
-            return;
-        }
+        let has_new_order = state.pool.saved_orders < Some(state.pool.orders);
+        !is_needless && (has_new_order || steps_with_news(&state, with_native_clocks).next().is_some())
+    }
+
+    /// Returns once that is saved. If the node has gone the process ends here, as it was about to.
+    pub fn await_saved_past(self, has_interpreter: bool) {
+        let Ok(mut state) = self.0.author.exchange.lock() else { return };
+        let steps: Vec<_> = steps_with_news(&state, true).collect();
+        // Their tapes count as an order, so that another thread does not take them for saved as soon as they are sent.
+        state.pool.orders += u64::from(!steps.is_empty());
+        let orders = Some(state.pool.orders);
         // A gate would hold the request for a cut, which needs the interpreter.
         if has_interpreter {
             state.session.uncover();
         }
-        drawer.into_iter().for_each(|step| _ = crate::Recorder::send_tape(&mut state, step, None));
+        steps.into_iter().for_each(|step| _ = crate::Recorder::send_tape(&mut state, step, None));
         if has_interpreter && !state.session.is_met(upwell_session::Want::Release) {
             return;
         }

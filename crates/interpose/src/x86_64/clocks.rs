@@ -165,6 +165,10 @@ unsafe fn shown(clock: clockid_t, real_ns: i64, stack: *const usize) -> Option<i
     if recorder.is_none() && !is_left_alone {
         report::note_at(libc::SYS_clock_gettime, caller, 0);
     }
+    let is_unrecorded = recorder.is_none() && (thread.is_foreign.get() || !is_left_alone) && !thread.is_excused();
+    if is_unrecorded && is_wall(time_ns / NS_PER_S) {
+        report::HAS_DRAWN.store(true, Relaxed);
+    }
     if is_monotonic(clock) && time_ns > now_ns {
         AHEAD_NS.fetch_add(time_ns - now_ns, Relaxed);
         thread.lag_ns.set(0);

@@ -206,23 +206,44 @@ fn make_pair(call: &Syscall, ends: usize) -> Verdict {
     Verdict::Answer(result)
 }
 
-/// `None` if it is not open.
-fn is_file(descriptor: usize) -> Option<bool> {
+/// These two give `None` if it is not open.
+fn status_of(descriptor: usize) -> Option<stat> {
     // SAFETY: all zeros is a valid status, and only that is written to.
     unsafe {
         let mut status: stat = std::mem::zeroed();
-        let is_open = sys::call(SYS_fstat, [descriptor, address_mut(&mut status)]) == 0;
-        is_open.then(|| [S_IFREG, S_IFDIR].contains(&(status.st_mode & S_IFMT)))
+        (sys::call(SYS_fstat, [descriptor, address_mut(&mut status)]) == 0).then_some(status)
+    }
+}
+
+pub fn is_file(descriptor: usize) -> Option<bool> {
+    status_of(descriptor).map(|status| [S_IFREG, S_IFDIR].contains(&(status.st_mode & S_IFMT)))
+}
+
+pub fn draws_entropy(call: &Syscall) -> bool {
+    const DEVICES: [dev_t; 2] = [makedev(1, 8), makedev(1, 9)];
+    let is_uuid = |status: &stat| {
+        let uuid = status_at(AT_FDCWD as usize, c"/proc/sys/kernel/random/uuid".as_ptr().expose_provenance());
+        uuid.is_some_and(|it| (it.st_dev, it.st_ino) == (status.st_dev, status.st_ino))
+    };
+    let is_source = |status: stat| match status.st_mode & S_IFMT {
+        S_IFCHR => DEVICES.contains(&status.st_rdev),
+        kind => kind == S_IFREG && status.st_size == 0 && is_uuid(&status),
+    };
+    let is_read = [SYS_read, SYS_readv, SYS_pread64].contains(&call.number);
+    call.number == SYS_getrandom || (is_read && status_of(call.arguments[0]).is_some_and(is_source))
+}
+
+fn status_at(folder: usize, path: usize) -> Option<stat> {
+    // SAFETY: all zeros is a valid status, and only that is written to.
+    unsafe {
+        let mut status: stat = std::mem::zeroed();
+        (sys::call(SYS_newfstatat, [folder, path, address_mut(&mut status)]) == 0).then_some(status)
     }
 }
 
 /// To open one of these never waits.
-fn is_file_or_absent(folder: usize, path: usize) -> bool {
-    // SAFETY: all zeros is a valid status, and only that is written to.
-    unsafe {
-        let mut status: stat = std::mem::zeroed();
-        sys::call(SYS_newfstatat, [folder, path, address_mut(&mut status)]) != 0 || status.st_mode & S_IFMT == S_IFREG
-    }
+pub fn is_file_or_absent(folder: usize, path: usize) -> bool {
+    status_at(folder, path).is_none_or(|status| status.st_mode & S_IFMT == S_IFREG)
 }
 
 /// Nobody could notice that, as they could if it were a pipe.

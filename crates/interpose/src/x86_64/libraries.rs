@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use std::{io, slice};
 
+const ANY_CALL_BYTES: usize = 48;
+
 static FOUND: OnceLock<Libraries> = OnceLock::new();
 
 #[derive(Default)]
@@ -18,17 +20,28 @@ pub struct Library {
 pub struct Libraries {
     pub engine: Library,
     pub interpreter: Library,
+    pub c: Library,
+    /// The code of its function `syscall`, which makes whatever call it is told to.
+    any_call: Range<usize>,
 }
 
 pub fn find(interpreter: usize) -> io::Result<()> {
     let (engine, interpreter) = (containing((find as *const ()).addr())?, containing(interpreter)?);
-    FOUND.get_or_init(|| Libraries { engine, interpreter });
+    // SAFETY: the name ends with a NUL.
+    let any_call = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"syscall".as_ptr()) }.addr();
+    let (c, any_call) = (containing(any_call)?, any_call..any_call + ANY_CALL_BYTES);
+    FOUND.get_or_init(|| Libraries { engine, interpreter, c, any_call });
     Ok(())
 }
 
 pub fn get() -> &'static Libraries {
     const NONE: Library = Library { code: 0..0, relocated: 0..0 };
-    FOUND.get().unwrap_or(const { &Libraries { engine: NONE, interpreter: NONE } })
+    FOUND.get().unwrap_or(const { &Libraries { engine: NONE, interpreter: NONE, c: NONE, any_call: 0..0 } })
+}
+
+/// Whether the C library itself has decided on a system call that is made from there.
+pub fn is_c_librarys_own(caller: usize) -> bool {
+    get().c.code.contains(&caller) && !get().any_call.contains(&caller)
 }
 
 fn containing(address: usize) -> io::Result<Library> {

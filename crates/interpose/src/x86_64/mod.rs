@@ -6,6 +6,7 @@ mod descriptors;
 mod engine;
 mod interruptions;
 mod libraries;
+mod outputs;
 mod paths;
 mod secrets;
 mod side_stack;
@@ -31,7 +32,6 @@ pub use self::sys::read_memory;
 pub use self::table::name_of;
 use self::thread::Thread;
 use crate::Excuse;
-use crate::hooks::BEFORE_OUTSIDE_CHANGE;
 
 static IS_PREPARED: AtomicBool = AtomicBool::new(false);
 static IS_UP: AtomicBool = AtomicBool::new(false);
@@ -56,7 +56,7 @@ pub fn prepare(interpreter: usize, installed: &[&[u8]]) -> io::Result<()> {
     stubs::map_gadget()?;
     paths::set_folders(installed);
     // SAFETY: the child's handler makes only system calls.
-    unsafe { libc::pthread_atfork(Some(before_fork), None, Some(leave_in_child)) };
+    unsafe { libc::pthread_atfork(Some(outputs::before_fork), None, Some(leave_in_child)) };
     IS_PREPARED.store(true, SeqCst);
     clocks::divert()
 }
@@ -121,14 +121,6 @@ pub fn set_excuse(excuse: Excuse) -> Excuse {
         thread.is_in_handler.set(false); // Only a hook calls this from a handler, but one may have left by a jump.
     }
     thread.excuse.replace(excuse)
-}
-
-/// By the time of its system call, glibc has locked the heap, which the hook may use.
-extern "C" fn before_fork() {
-    let thread = Thread::current();
-    if is_up() && thread.is_caught.get() && !thread.is_excused() {
-        BEFORE_OUTSIDE_CHANGE.get().inspect(|hook| hook());
-    }
 }
 
 /// The kernel catches no call of a child, so it is left with the signal actions that the program has set.

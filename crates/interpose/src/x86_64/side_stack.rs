@@ -8,7 +8,7 @@ use super::thread::Thread;
 
 const STACK_BYTES: usize = 256 << 10;
 /// glibc's `SIGSETXID`, by which a thread is stopped for an image.
-const STOP_SIGNAL: i32 = 33;
+pub const STOP_SIGNAL: i32 = 33;
 
 static SPARES: [AtomicUsize; 16] = [const { AtomicUsize::new(0) }; 16];
 

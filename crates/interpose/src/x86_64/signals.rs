@@ -16,6 +16,8 @@ const SIGNALS: usize = 64;
 static SIGSYS_BIT: usize = 1 << (libc::SIGSYS - 1);
 /// A store to memory that the engine has protected would likewise kill a thread that had this blocked.
 const SIGSEGV_BIT: usize = 1 << (libc::SIGSEGV - 1);
+/// No cut could stop a thread that had this blocked.
+const STOP_BIT: usize = 1 << (super::side_stack::STOP_SIGNAL - 1);
 const HAS_RESTORER: usize = 0x0400_0000;
 const FAULT: i64 = -libc::EFAULT as i64;
 /// What the handler needs of a stack, beyond the kernel's frame.
@@ -144,6 +146,8 @@ pub fn set_mask(request: &Syscall, context: &mut libc::ucontext_t) -> Option<i64
         libc::SIG_SETMASK if new != 0 => 0,
         _ => return None,
     };
+    // glibc blocks that only for a moment, in which a thread or a process is beginning or ending.
+    let stop_bit = if super::libraries::is_c_librarys_own(request.caller) { 0 } else { STOP_BIT };
     // SAFETY: every signal is blocked already, so this only has the kernel check the places that are then used.
     unsafe {
         let result = call(libc::SYS_rt_sigprocmask, [libc::SIG_BLOCK as usize, new, 0, size_bytes]);
@@ -151,7 +155,7 @@ pub fn set_mask(request: &Syscall, context: &mut libc::ucontext_t) -> Option<i64
             return Some(result);
         }
         let wanted = std::ptr::with_exposed_provenance::<usize>(new).read_unaligned();
-        let before = std::mem::replace(mask_in(context), (kept | wanted) & !SIGSYS_BIT & !SIGSEGV_BIT);
+        let before = std::mem::replace(mask_in(context), (kept | wanted) & !SIGSYS_BIT & !SIGSEGV_BIT & !stop_bit);
         Some(write_words(old, [before]))
     }
 }

@@ -13,7 +13,7 @@ use super::libraries;
 use super::sys::{self, PAGE_BYTES, call};
 use super::thread::{self, Thread};
 use super::trap::ARGUMENTS;
-use crate::report::{HAS_ESCAPED, IS_NOTED, RUNNING_THREADS};
+use crate::report::{HAS_DRAWN, HAS_ESCAPED, IS_NOTED, RUNNING_THREADS};
 
 pub const SET_DISPATCH: usize = 59;
 pub const SYSCALL: [u8; 2] = [0x0f, 0x05];
@@ -35,6 +35,8 @@ pub const CORRECT: Duties = 8;
 pub const POLLS: Duties = 16;
 /// That has ended, and the call is to be made again.
 pub const AGAIN: Duties = 32;
+/// It gives entropy, which a cut that is taken before it returns does not hold.
+pub const DRAW: Duties = 64;
 /// No kernel has calls of these numbers.
 pub const BEFORE_CALL: i64 = 0x3fff_0000;
 const AFTER_CALL: i64 = BEFORE_CALL + 1;
@@ -86,6 +88,8 @@ global_asm!(
     "upwell_after_call:",
     "  test byte ptr [rsp + {duties}], {note}; jz 2f",
     "  mov byte ptr [rip + {is_noted}], 1",
+    "  test byte ptr [rsp + {duties}], {draw}; jz 2f",
+    "  mov byte ptr [rip + {has_drawn}], 1",
     "2:",
     "  test byte ptr [rsp + {duties}], {needs_trap}; jz 3f",
     "  mov [rsp + {result}], rax; mov eax, {after_call}; call [rip + {gadget}]; mov rax, [rsp + {result}]",
@@ -131,6 +135,8 @@ global_asm!(
     number = const offset_of!(Frame, number),
     result = const offset_of!(Frame, result),
     note = const NOTE,
+    draw = const DRAW,
+    has_drawn = sym HAS_DRAWN,
     needs_trap = const OBSERVE | WAKE | CORRECT,
     correct = const CORRECT,
     again = const AGAIN,

@@ -7,8 +7,8 @@ use libc::{REG_R8, REG_R9, REG_R10, REG_R11, REG_RAX, REG_RCX, REG_RDI, REG_RDX,
 use super::stubs::{self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, POLLS, SET_DISPATCH, SYSCALL, WAKE};
 use super::thread::Thread;
 use super::threads::{self, Start};
-use super::{deadlines, descriptors, interruptions, side_stack, signals, table};
-use crate::hooks::{BEFORE_OUTSIDE_CHANGE, OBSERVER, REWRITER, memory_watcher};
+use super::{deadlines, descriptors, interruptions, outputs, side_stack, signals, table};
+use crate::hooks::{OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
 /// In a signal's details.
@@ -130,7 +130,7 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
                 report::count_one();
                 // `malloc` complains of a damaged heap there, with a lock that the hook may need.
                 let is_to_standard_error = call.arguments[0] as c_int == libc::STDERR_FILENO;
-                BEFORE_OUTSIDE_CHANGE.get().filter(|_| !is_to_standard_error).inspect(|hook| hook());
+                (!is_to_standard_error).then(|| outputs::pass_gate(call));
             }
         };
         let duties = match (observed, descriptors::judge(call, before_repeatable)) {
@@ -166,9 +166,10 @@ fn handle_unknown(call: &Syscall, effect: Effect, thread: &Thread) -> Duties {
         Excuse::Inputs if !is_change() => return 0,
         Excuse::Inputs | Excuse::None => {}
     }
-    // For glibc's `fork` it has been called already.
-    let is_fork = call.number == libc::SYS_clone && call.arguments[0] & libc::CLONE_VM as usize == 0;
-    BEFORE_OUTSIDE_CHANGE.get().filter(|_| is_change() && !is_fork).inspect(|hook| hook());
+    if descriptors::draws_entropy(call) {
+        return NOTE | stubs::DRAW;
+    }
+    is_change().then(|| outputs::pass_gate(call));
     NOTE
 }
 

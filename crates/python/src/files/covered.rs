@@ -6,16 +6,14 @@
 
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 
+use std::fs;
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
-use std::{fs, ptr};
 
 use libc::*;
-use pyo3::ffi;
-use upwell_client::Recorder;
 use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor, ByPath};
@@ -75,9 +73,13 @@ impl Change {
         let argument = match kind {
             ByPath::Open { flags } if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => arguments.first(),
             ByPath::Remove | ByPath::Move => arguments.first(),
+            ByPath::Make => arguments.last(),
             _ => None,
         };
-        argument?.absolute(call).filter(|path| native::is_for_tape(path)).map(Change::Naming)
+        let is_in_vain = |path: &PathBuf| {
+            kind == ByPath::Make && (path.symlink_metadata().is_ok() || !path.parent().is_some_and(|it| it.is_dir()))
+        };
+        argument?.absolute(call).filter(|path| native::is_for_tape(path) && !is_in_vain(path)).map(Change::Naming)
     }
 
     /// It allocates only for a file, since the C library may write elsewhere with the allocator's lock held.
@@ -113,6 +115,9 @@ impl Change {
         if !budget.allows_wait() {
             return (held::go_without_cut(), None).1;
         }
+        if matches!(self, Change::Naming(_)) && crate::noise::output_gate::has_drawn() {
+            held::note_changes(); // A replay would come to another name.
+        }
         let (sign, restores) = (self.sign(), held::restores());
         let released = if let Change::Release(descriptor) = self { Some(*descriptor) } else { None };
         let (outcome, is_restored) = (held::take_cut(released), held::restores() != restores);
@@ -145,21 +150,11 @@ impl Change {
             }),
             Change::Naming(_) => match (calls::by_path(call)?.0, sign, self.sign()) {
                 (ByPath::Open { .. }, None, Some(_)) => Some(calls::perform(&calls::without_exclusion(call))),
-                (ByPath::Remove | ByPath::Move, Some(_), None) => Some(0),
+                (ByPath::Remove | ByPath::Move, Some(_), None) | (ByPath::Make, None, Some(_)) => Some(0),
                 _ => None,
             },
             Change::Placed(_) | Change::Release(_) => None,
         }
-    }
-}
-
-/// What the user does under `unrecorded` is meant to be done in every attempt.
-fn is_unrecorded() -> bool {
-    // SAFETY: it only reads a key of the thread's. A library's own thread must not touch thread-local variables.
-    !ptr::eq(unsafe { ffi::PyGILState_GetThisThreadState() }, ptr::null()) && {
-        let is_paused = Recorder::set_paused(false);
-        Recorder::set_paused(is_paused);
-        is_paused
     }
 }
 
@@ -173,7 +168,7 @@ pub fn cover_past() {
 
 /// For a call that no stand-in and no tape has. The result, unless it is to be made as any other is.
 pub fn handle(call: &Syscall) -> Option<i64> {
-    let change = Change::of(call).filter(|_| !upwell_interpose::is_in_handler() && !is_unrecorded())?;
+    let change = Change::of(call).filter(|_| !upwell_interpose::is_in_handler() && !cutting::is_unrecorded())?;
     if let Change::Append(descriptor) = change {
         if let Some(result) = deferred::add(call, descriptor) {
             return Some(result);

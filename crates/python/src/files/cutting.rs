@@ -58,12 +58,22 @@ pub fn without_interpreter<T>(work: impl FnOnce() -> T) -> T {
     }
 }
 
+/// What the user does under `unrecorded` is meant to be done in every attempt.
+pub fn is_unrecorded() -> bool {
+    // SAFETY: it only reads a key of the thread's. A library's own thread must not touch thread-local variables.
+    !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null() && {
+        let is_paused = Recorder::set_paused(false);
+        Recorder::set_paused(is_paused);
+        is_paused
+    }
+}
+
 pub fn has_begun() -> bool {
     HAS_BEGUN.load(SeqCst) && is_possible()
 }
 
 /// Returns whether the job's outputs now wait for cuts. Call it [`without_interpreter`].
-fn begin() -> bool {
+pub fn begin() -> bool {
     HAS_BEGUN.load(SeqCst) || (reach_interpreter() && HAS_BEGUN.load(SeqCst))
 }
 

@@ -99,6 +99,18 @@ pub fn take_cut(released: Option<RawFd>) -> Outcome {
     outcome
 }
 
+/// Ahead of a change that may show what no replay would draw again. Returns whether a cut has been saved.
+pub fn cover_draw() -> bool {
+    if cutting::is_unrecorded() || !cutting::is_possible() {
+        return false;
+    }
+    let _covering = Covering::begin();
+    note_changes();
+    let outcome = cutting::without_interpreter(cutting::take);
+    await_locks();
+    matches!(outcome, Outcome::Taken)
+}
+
 pub fn go_without_cut() {
     WAS_COVERED.store(false, SeqCst);
     cutting::gate().inspect(|gate| gate.leave_behind());

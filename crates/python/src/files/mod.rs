@@ -71,7 +71,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_files::{Disks, Ledger, Tracker, changes};
 
-pub use self::held::CoveredChanges;
+pub use self::held::{CoveredChanges, cover_draw};
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
 
@@ -217,6 +217,7 @@ impl OwnFiles {
         notes::take();
         native::end_task();
         cutting::end_task();
+        crate::noise::output_gate::take_draw();
         held::end_task();
         mapped::forget_unrecorded();
         if displaced::has_any() {

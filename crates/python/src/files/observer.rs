@@ -53,7 +53,7 @@ fn note_map(call: &Syscall) -> Option<()> {
 fn handle_unlogged(call: &Syscall) -> Option<i64> {
     let under_claim = || {
         if !call.is_claimed {
-            crate::inputs::await_saved_order();
+            crate::noise::output_gate::hold(call, upwell_interpose::Output::Lasting);
             upwell_interpose::note(call);
         }
         calls::perform(call)

@@ -60,6 +60,7 @@ impl Tape {
     /// Returns whether all is saved. If not, this attempt is no longer the step's, and must change nothing.
     #[must_use]
     pub fn save(self) -> bool {
+        crate::noise::output_gate::prepare_logged_change();
         if !cutting::has_begun() {
             return self.recorder.save(&self, true, false).is_ok();
         }

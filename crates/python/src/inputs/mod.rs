@@ -19,7 +19,6 @@ pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
 pub use self::identities::{hash_none_by_constant, number_plain_objects};
 pub use self::stand_in::{GeneratorGuard, StandIn, reclaim_generators};
-use crate::files::cutting;
 use crate::host::{Interpreter, OrRaise};
 use crate::refs::id_bytes;
 
@@ -31,15 +30,6 @@ pub fn record_for(worker: &Arc<client::Session>) {
 
 pub fn read_native_clock(Reading { site, now_ns, is_in_a_row }: Reading) -> i64 {
     recorder().map_or(now_ns, |it| it.read_native_clock(Site(site), now_ns, is_in_a_row))
-}
-
-/// A signal's handler may have interrupted the engine, whose lock this needs.
-pub fn await_saved_order() {
-    if let Some(session) = WORKER.get().filter(|_| !upwell_interpose::is_in_handler()) {
-        // SAFETY: it only compares the thread's state with the current one.
-        let wait = || client::Worker(session).await_saved_order(unsafe { pyo3::ffi::PyGILState_Check() } != 0);
-        if cutting::has_begun() { cutting::without_interpreter(wait) } else { wait() }
-    }
 }
 
 pub fn session() -> Option<&'static client::Session> {
@@ -185,6 +175,7 @@ impl Recorder {
     #[staticmethod]
     #[pyo3(signature = (*, waits=true, has_marker=false, follows_up=false))]
     fn save(py: Python, waits: bool, has_marker: bool, follows_up: bool) -> PyResult<()> {
+        (!follows_up).then(crate::noise::output_gate::prepare_logged_change);
         recorder()
             .map_or(Ok(()), |it| it.save_with_cut(&Interpreter::new(py), waits, has_marker, follows_up))
             .or_raise()

@@ -18,8 +18,9 @@ use crate::files::notes;
 
 const MAX_CALLERS: usize = 256;
 
-/// What has been done from one place, as bits. These two are cleared by each look...
-const MADE_NOISE: u8 = 1;
+/// What has been done from one place, as bits. These three are cleared by each look...
+const DREW: u8 = 1;
+const UPDATED_FILE: u8 = 8;
 const ASKED_PID: u8 = 2;
 /// ...and this is not. What was drawn is fit to be a key, or the seed of a pool.
 const MAY_HAVE_POOL: u8 = 4;
@@ -125,7 +126,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
     }
     // A library's own threads draw for their allocators and their connections, at times that have nothing to do with a step.
     let counts = || !is_ignored() && is_pythons_thread();
-    let draw = |flags: usize| if flags as u32 == 0 { MADE_NOISE | MAY_HAVE_POOL } else { MADE_NOISE };
+    let draw = |flags: usize| if flags as u32 == 0 { DREW | MAY_HAVE_POOL } else { DREW };
     let mut deeds = match function {
         Function::GetRandom => draw(arguments[2]),
         Function::GetEntropy => draw(0),
@@ -137,7 +138,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         Function::Close | Function::CloseStream if (writes::has_updated() || writes::holds_lock()) && counts() => {
             return writes::handle_close();
         }
-        Function::Generator => MADE_NOISE,
+        Function::Generator => DREW,
         _ => return,
     };
     upwell_interpose::note_secret();
@@ -195,7 +196,7 @@ fn handle_open(path: usize, flags: c_int) -> u8 {
     let Some(path) = text_at(path) else { return 0 };
     let is_write = flags & libc::O_ACCMODE != libc::O_RDONLY;
     let is_update = is_write && writes::note(path, flags & libc::O_TRUNC != 0);
-    if is_update || [c"/dev/urandom", c"/dev/random"].contains(&path) { MADE_NOISE } else { 0 }
+    if [c"/dev/urandom", c"/dev/random"].contains(&path) { DREW } else { UPDATED_FILE * u8::from(is_update) }
 }
 
 fn flags_of_mode(mode: usize) -> c_int {
@@ -212,19 +213,20 @@ fn text_at<'a>(argument: usize) -> Option<&'a CStr> {
     (argument != 0).then(|| unsafe { CStr::from_ptr(argument as *const _) })
 }
 
-/// Whether there has been any since last time.
-pub fn take() -> bool {
+/// Whether there has been any noise since last time, and whether a draw was among that.
+pub fn take() -> (bool, bool) {
     if !HAS_NEWS.swap(false, Relaxed) {
-        return false;
+        return (false, false);
     }
     let callers = || CALLERS.iter().take_while(|it| it.address.load(Relaxed) != 0).filter(|it| it.library().is_some());
     let has_pool = |library| callers().any(|it| it.library() == library && it.deeds.load(Relaxed) & MAY_HAVE_POOL != 0);
-    let mut is_noisy = false;
+    let (mut has_updated, mut has_drawn) = (false, false);
     for caller in callers() {
         let deeds = caller.deeds.fetch_and(MAY_HAVE_POOL, Relaxed);
-        is_noisy |= deeds & MADE_NOISE != 0 || (deeds & ASKED_PID != 0 && has_pool(caller.library()));
+        has_updated |= deeds & UPDATED_FILE != 0;
+        has_drawn |= deeds & DREW != 0 || (deeds & ASKED_PID != 0 && has_pool(caller.library()));
     }
-    is_noisy
+    (has_updated || has_drawn, has_drawn)
 }
 
 impl Caller {

@@ -10,6 +10,7 @@ mod former_pids;
 pub mod guard;
 mod ids;
 mod net;
+pub mod output_gate;
 mod pipes;
 mod reads;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
@@ -97,7 +98,8 @@ pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
 }
 
 fn is_noted() -> bool {
-    if draws::take() | writes::take_update() | upwell_interpose::take() {
+    output_gate::look_for_draws();
+    if writes::take_update() | upwell_interpose::take() {
         IS_NOTED.store(true, Relaxed);
     }
     IS_NOTED.load(Relaxed)
@@ -269,6 +271,8 @@ impl Noise {
     #[staticmethod]
     fn note_image() {
         writes::cut();
+        // One that is taken for noise is waited for.
+        (!is_noted()).then(output_gate::take_draw);
         SHOWN.lock().values_mut().for_each(|is_saved| *is_saved = true);
     }
 

@@ -33,7 +33,7 @@ pub fn prepare(installed: &[OsString]) -> io::Result<()> {
 }
 
 pub fn start() {
-    upwell_interpose::set_before_outside_change(crate::inputs::await_saved_order);
+    upwell_interpose::set_output_gate(super::output_gate::hold);
     upwell_interpose::start();
 }
 

@@ -1,0 +1,62 @@
+//! The *output gate*: a system call that could show something to the outside first waits until that can be recovered.
+//!
+//! As a rule that takes the log: the step's submission, and every input on the job's tapes. A *draw* of entropy by native
+//! code is on no tape, so a change that lasts waits for a cut instead.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use pyo3::ffi;
+use upwell_client::{Performer, Worker};
+use upwell_interpose::{Output, Syscall};
+
+use super::draws;
+use crate::files::{self, cutting};
+use crate::inputs;
+
+/// There has been one that neither a cut nor an image is sure to hold.
+static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
+
+/// Gathers what the stubs and the net have seen.
+pub fn look_for_draws() {
+    let (is_noisy, has_drawn) = draws::take();
+    is_noisy.then(|| super::IS_NOTED.store(true, SeqCst));
+    (has_drawn | upwell_interpose::take_draw()).then(|| HAS_DRAWN.store(true, SeqCst));
+}
+
+pub fn has_drawn() -> bool {
+    look_for_draws();
+    HAS_DRAWN.load(SeqCst)
+}
+
+/// For whoever is about to save the process, or has no more need to.
+pub fn take_draw() -> bool {
+    has_drawn() && HAS_DRAWN.swap(false, SeqCst)
+}
+
+/// For a call that nothing logs.
+pub fn hold(_call: &Syscall, output: Output) {
+    let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return };
+    if output == Output::Lasting && take_draw() && !files::cover_draw() {
+        HAS_DRAWN.store(true, SeqCst);
+    }
+    // Libraries read clocks between any two calls, and these show nothing of them for good.
+    let with_native_clocks = output != Output::Repeatable;
+    if Worker(session).has_unsaved_past(with_native_clocks) {
+        // SAFETY: it only compares the thread's state with the current one.
+        let wait = || Worker(session).await_saved_past(unsafe { ffi::PyGILState_Check() } != 0);
+        if cutting::has_begun() { cutting::without_interpreter(wait) } else { wait() }
+    }
+}
+
+/// Ahead of the save of a change that is logged. After a draw, that save is made to take a cut along.
+///
+/// Such a cut may be kept in reserve. A replay that has drawn otherwise then comes to a new change while logged ones lie
+/// ahead of it, and has its node turn to the cut.
+pub fn prepare_logged_change() {
+    let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return };
+    let recorder = upwell_client::Recorder(Some(session));
+    if has_drawn() && recorder.is_recording() {
+        _ = recorder.has_changes_ahead().then(|| Performer(session).report_doubt());
+        cutting::is_possible().then(|| cutting::without_interpreter(cutting::begin));
+    }
+}
