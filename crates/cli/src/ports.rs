@@ -1,9 +1,9 @@
 //! Choosing ports that a node can come back to.
 
-use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self as unix, UnixDatagram};
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, ops::Range, ops::RangeInclusive};
 
 use rustix::net::{Shutdown, shutdown};
@@ -14,6 +14,8 @@ use crate::error::Error;
 const USUAL_PORT: u16 = 7733;
 /// Above those of most services, and below those that Kubernetes and Linux hand out.
 const LOCAL_CLUSTER_PORTS: Range<u16> = 10_000..30_000;
+/// The search among those starts one port further each time that this passes, and so comes round in 500 s.
+const SWEEP_STEP: Duration = Duration::from_millis(25);
 
 /// A free port, which other `upwell` commands will not choose for as long as this lives.
 pub struct Claim {
@@ -37,12 +39,16 @@ pub fn for_lone_node(ip: IpAddr) -> Result<Claim, Error> {
     (USUAL_PORT..LOCAL_CLUSTER_PORTS.start).find_map(|port| claim(ip, port)).ok_or(Error::NoPorts(1))
 }
 
-/// Starts at a random port, so that a later cluster is unlikely to take the port of a node that is down.
+/// A cluster that is made in the next few minutes gets other ports, even if a node of this one is down by then.
 pub fn for_local_cluster(count: usize) -> Result<Vec<Claim>, Error> {
+    for_local_cluster_at(UNIX_EPOCH.elapsed().unwrap_or_default(), count)
+}
+
+fn for_local_cluster_at(now: Duration, count: usize) -> Result<Vec<Claim>, Error> {
     // Any outgoing connection might be given one of these.
     let ephemeral = ephemeral_ports();
     let mut ports: Vec<u16> = LOCAL_CLUSTER_PORTS.collect();
-    let first = RandomState::new().hash_one(count) as usize % ports.len();
+    let first = (now.as_millis() / SWEEP_STEP.as_millis()) as usize % ports.len();
     ports.rotate_left(first);
     ports.sort_by_key(|port| ephemeral.contains(port));
     let claims: Vec<_> =
@@ -66,6 +72,13 @@ mod tests {
         let endpoint = claims[0].endpoint;
         assert!(claim(endpoint.ip(), endpoint.port()).is_none());
         TcpListener::bind(endpoint).unwrap();
+    }
+
+    #[test]
+    fn clusters_that_are_made_one_after_another_share_no_port() {
+        let claims = (0..8).flat_map(|minute| for_local_cluster_at(Duration::from_secs(60 * minute), 3).unwrap());
+        let ports: Vec<_> = claims.map(|claim| claim.endpoint.port()).collect();
+        assert!(ports.is_sorted_by(|earlier, later| earlier < later), "{ports:?}");
     }
 
     #[test]
