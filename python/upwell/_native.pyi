@@ -1359,6 +1359,9 @@ class Cutter:
 def read_chain(base: Buffer, deltas: Sequence[Buffer]) -> tuple[bytes, list[bytes]]:
     """The requirements of a chain, and its attachments."""
 
+def release_restored_threads() -> None:
+    """In a restored worker, the other threads can call no function and touch no file until this is called."""
+
 def capture_image(
     out_fd: int,
     *,
@@ -1372,7 +1375,7 @@ def capture_image(
     `copy_ranges` (address and length), which must not change until the image is written. All else is as it was.
     The caller takes the locks of `locked_fds` again, and answers for what the mappings of `updated_files` then show.
     If it `carries_sockets`, listeners are bound again and connections are reset. So it is with the inodes of
-    `carried_sockets`.
+    `carried_sockets`. The dictionary `frames` is given each thread's top frame, as of the pause.
     """
 
 def claim_file(path: str, *, is_mapped: bool = False, tenure: int | None = None) -> int:

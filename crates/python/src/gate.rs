@@ -43,6 +43,7 @@ pub fn capture<T>(
     take: impl FnOnce(&Options) -> Result<T, Declined>,
     resumed: fn(&mut T) -> Option<&mut Resumed>,
 ) -> PyResult<Result<T, Declined>> {
+    crate::restored_threads::before_capture();
     let Some((gate, changes)) = gated else { return Ok(exempt(|| take(&options))) };
     let (py, gate) = (gate.py(), gate.get());
     gate.client().await_blobs(&gate.session.get().host(py)).or_raise()?;

@@ -70,6 +70,10 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
             "holds_children" => options.holds_children = value.extract()?,
             "carries_children" => options.carries_children = value.extract()?,
             "carries_sockets" => options.carries_sockets = value.extract()?,
+            "frames" => {
+                let tops = value.py().import("sys")?.call_method0("_current_frames")?;
+                value.cast::<PyDict>()?.update(tops.cast::<PyDict>()?.as_mapping())?;
+            }
             other => return Err(PyTypeError::new_err(format!("images have no option {other}"))),
         }
     }
@@ -218,6 +222,7 @@ pub struct Resumed {
 
 impl Resumed {
     pub fn of(py: Python, resumed: upwell_snapshot::Resumed, old_process: u32) -> Self {
+        crate::restored_threads::hold_at_calls(py);
         keep_event_loops_running(py, old_process);
         let fds = resumed.descriptors.into_iter().map(IntoRawFd::into_raw_fd).collect();
         Resumed { note: PyBytes::new(py, &resumed.note).unbind(), fds, attachments: resumed.attachments }

@@ -19,6 +19,7 @@ mod placement;
 mod preemption;
 mod recipe;
 mod refs;
+mod restored_threads;
 mod script;
 mod session;
 mod sets;
@@ -71,6 +72,7 @@ mod _native {
         preemption::{die_with_children, trap_termination},
         recipe::Recipe,
         refs::{ObjectRef, adopt},
+        restored_threads::release_restored_threads,
         script::Spooler,
         session::Session,
         sets::{lay_out_set, set_layout},

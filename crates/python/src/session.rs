@@ -41,6 +41,7 @@ impl Session {
     }
 
     pub fn host<'a>(&'a self, py: Python<'a>) -> Interpreter<'a> {
+        crate::restored_threads::wait(py);
         Interpreter::new(py)
     }
 

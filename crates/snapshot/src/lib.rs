@@ -40,5 +40,5 @@ pub use error::{Declined, Refused};
 pub use image::{Chain, ImageId, Index, Requirements, Spares};
 pub use pause::incarnation;
 pub use restore::{Trial, restore, try_restore};
-pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT};
+pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT, ids as thread_ids};
 pub use tree::{ids, release_children};

@@ -54,6 +54,7 @@ pub fn hold(mut others: Stopped, mut during: impl FnMut(&Moment), on_restore: im
             or_die(settings.apply());
             or_die(others.restart(handover, jump_ns));
             owners::rename(Handover::owners(handover), |id| others.new_id_of(id, &me));
+            others.note_new_ids(&me);
             Handover::end_if_trial(handover);
         }
         others.list_running(&mut running);

@@ -76,6 +76,7 @@ impl ClockReader {
     }
 
     fn __call__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        crate::restored_threads::wait(py);
         let Some(recorder) = recorder() else { return self.in_units(py, self.clock.real_ns()) };
         match self.treatment(py)? {
             Treatment::Real => self.in_units(py, self.clock.real_ns()),

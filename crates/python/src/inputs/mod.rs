@@ -29,6 +29,7 @@ pub fn record_for(worker: &Arc<client::Session>) {
 }
 
 pub fn read_native_clock(Reading { site, now_ns, is_in_a_row }: Reading) -> i64 {
+    crate::restored_threads::wait_unless_in_python();
     recorder().map_or(now_ns, |it| it.read_native_clock(Site(site), now_ns, is_in_a_row))
 }
 

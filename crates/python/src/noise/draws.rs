@@ -162,6 +162,7 @@ fn is_pythons_thread() -> bool {
 
 /// For a call that the net has caught, however it was made.
 pub fn rewrite(call: &mut Syscall, buffer: &mut [u8]) {
+    crate::restored_threads::wait_unless_in_python();
     former_pids::translate(call, buffer);
     let function = match call.number {
         libc::SYS_close => Function::Close,

@@ -24,7 +24,7 @@ pub fn look_at_threads(py: Python, is_reply: bool) -> PyResult<()> {
 
 pub fn prepare(installed: &[OsString]) -> io::Result<()> {
     let installed: Vec<_> = installed.iter().map(|folder| folder.as_bytes()).collect();
-    upwell_snapshot::ON_RESTORED_THREAD.get_or_init(|| upwell_interpose::arm);
+    upwell_snapshot::ON_RESTORED_THREAD.get_or_init(|| crate::restored_threads::begin);
     upwell_snapshot::RESUME_WAIT.get_or_init(|| upwell_interpose::resume_wait);
     upwell_interpose::set_rewriter(super::draws::rewrite);
     upwell_interpose::set_clock_recorder(crate::inputs::read_native_clock);

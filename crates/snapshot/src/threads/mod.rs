@@ -5,6 +5,7 @@
 //!
 //! A stopped thread may hold any lock, so nothing here allocates between stopping and releasing.
 
+pub mod ids;
 pub mod owners;
 mod registration;
 mod waits;
@@ -364,6 +365,11 @@ impl<'a> Stopped<'a> {
     pub fn new_id_of(&self, old_id: i32, capturing: &Parked) -> Option<i32> {
         let found = self.carried().chain([capturing]).find(|parked| parked.registration.id == old_id);
         found.map(|parked| parked.new_id.load(SeqCst))
+    }
+
+    /// Once they have been restarted.
+    pub fn note_new_ids(&self, capturing: &Parked) {
+        ids::note_restored(self.carried().chain([capturing]).map(|it| (it.registration.id, it.new_id.load(SeqCst))));
     }
 
     /// The thread pointers of those that were not waiting. It adds none beyond the room that there is.

@@ -398,7 +398,6 @@ class Cuts:
         thread_ns: int,
         timers: list[tuple[float, float]],
     ) -> None:
-        """The other threads may run as soon as this one lets go of the interpreter."""
         try:
             if process.actor:
                 process.actor.recovered = True
@@ -415,6 +414,7 @@ class Cuts:
             signals.restore_timers(timers)
             self._header = None
             self._requirements = self._cutter.requirements or b""
+            _native.release_restored_threads()
         except BaseException:
             traceback.print_exc(file=sys.__stderr__)
             os._exit(1)

@@ -89,10 +89,10 @@ def is_any_thread_in(code: CodeType) -> bool:
     return any(frame.f_code is code for top in tops.values() for frame, _ in traceback.walk_stack(top))
 
 
-def busy_thread(parked: Collection[int]) -> str | None:
+def busy_thread(parked: Collection[int], tops: dict[int, FrameType] | None = None) -> str | None:
     """The name of another thread that could not be carried. A library's, or an idle one of a pool, can."""
-    tops = sys._current_frames()
-    del tops[threading.get_ident()]  # Or else this frame would hold itself, and its callers' variables, in a cycle.
+    tops = sys._current_frames() if tops is None else tops
+    tops.pop(threading.get_ident(), None)  # Or else this frame would hold itself, and its callers, in a cycle.
     for ident, top in tops.items():
         frame: FrameType | None = top
         while frame and (not _is_engines(frame) or frame.f_code.co_filename in _WRAPPERS):

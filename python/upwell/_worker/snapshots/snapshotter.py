@@ -405,7 +405,10 @@ class Snapshotter:
                 self._take(run)
 
     def _is_busy(self) -> bool:
-        return self._is_capturing or self.capturer.is_under_way() or moments.is_any_thread_in(self._write.__code__)
+        return self._is_capturing or self._is_being_written()
+
+    def _is_being_written(self) -> bool:
+        return self.capturer.is_under_way() or moments.is_any_thread_in(self._write.__code__)
 
     def _is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool) -> bool:
         if self._is_busy():
@@ -473,6 +476,7 @@ class Snapshotter:
             self.cuts.begin_again()
             signals.restore_timers(timers)
             _native.Leftovers.release_restored()
+            _native.release_restored_threads()
         elif is_rehearsal:
             os.close(outcome[0].file)
             del outcome  # That ends the writer.
@@ -500,6 +504,8 @@ class Snapshotter:
                 self.capturer.end(None, None)
                 raise
             self._is_writing = True
+            if process.is_script:  # The writer opens descriptors, and the low numbers are the script's to use.
+                sleep_while(self._is_being_written)
         if self.open_files.maps or (run and is_task_or_script() and self._scratch.has_native(run)):
             Noise.set_holds_lock(True)
         self._pace.restart()
@@ -509,10 +515,13 @@ class Snapshotter:
     def _shares_files_with_writer(self) -> bool:
         return bool(self.locked_files.files or self.open_files.removed_maps)
 
-    def _check_threads(self) -> None:
+    def _busy_thread(self, tops: dict[int, FrameType] | None = None) -> str | None:
         turns = process.actor.background.turns if process.actor and process.actor.background else None
         parked = [turns.monitor, *(it.ident for it in turns.strands.values())] if turns else []
-        if name := moments.busy_thread([*parked, self.cuts.ident]):
+        return moments.busy_thread([*parked, self.cuts.ident], tops)
+
+    def _check_threads(self) -> None:
+        if name := self._busy_thread():
             raise Declined(f"no snapshot holds its thread {name}")
         if CoveredChanges.threads():
             raise InterruptedError("a library's thread was writing to its file")
@@ -520,6 +529,7 @@ class Snapshotter:
     def _stop_and_capture(self, left: list[int], is_rehearsal: bool) -> tuple[Forked | Taken, Holdings] | Resumed:
         """`left` are descriptors that hooks will replace."""
         holdings, outcome = self.capturer.suspend(), None
+        tops: dict[int, FrameType] = {}
         try:
             viewed_bytes = sum(size_bytes for _, size_bytes in holdings.ranges)
             is_on_disk = not memory.has_room_for_image(viewed_bytes)
@@ -531,7 +541,8 @@ class Snapshotter:
                 "copied_files": self.open_files.removed_maps,
                 "removed_files": self.open_files.removed_files,
                 "copy_ranges": holdings.ranges,
-                "holds_children": True,  # Or else they might wake a thread before it has a session and its files.
+                "holds_children": True,
+                "frames": tops,
                 **exclusions([*left, *holdings.descriptors]),
             }
             with contextlib.nullcontext() if is_rehearsal else self.cuts.spare_cutter() as cutter:
@@ -539,6 +550,7 @@ class Snapshotter:
                     cutter, options, may_await_reference=not self._shares_files_with_writer(), is_on_disk=is_on_disk
                 )
         finally:
+            tops.pop(threading.get_ident(), None)  # It would hold this frame in a cycle.
             if not isinstance(outcome, _native.Resumed):
                 self.capturer.carry_on()
         if isinstance(outcome, _native.Resumed):
@@ -546,6 +558,8 @@ class Snapshotter:
         with contextlib.ExitStack() as stack:
             stack.callback(os.close, outcome.file)
             self.locked_files.check_unchanged()
+            if name := self._busy_thread(tops):
+                raise InterruptedError(f"its thread {name} had just begun to work")
             if is_on_disk and not is_rehearsal and isinstance(outcome, Forked):
                 outcome = self._writing.await_on_disk(outcome)
             stack.pop_all()
