@@ -339,6 +339,31 @@ def test_a_job_that_closes_all_descriptors_keeps_its_cluster(shared_cluster, tmp
     assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == f"{2 << 20} -1 -1\n" * 3
 
 
+def test_a_snapshot_takes_none_of_a_jobs_low_descriptors(shared_cluster, tmp_path):
+    source = """
+        import ctypes, os
+        from upwell._process import process
+        libc, taken = ctypes.CDLL(None), set()
+
+        class Counter:
+            snapshots = 0
+
+            def before_snapshot(self):
+                return []
+
+            def after_snapshot(self, is_restored):
+                self.snapshots += 1
+
+        process.snapshot_hooks.append(counter := Counter())
+        free = [number for number in range(3, 40) if libc.fcntl(number, 1) < 0]
+        os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "0"
+        while counter.snapshots < 3:
+            taken.update(number for number in free if libc.fcntl(number, 1) >= 0)
+        print(sorted(taken))
+    """
+    assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == "[]\n"
+
+
 def test_what_a_jobs_thread_opens_during_an_attempt_at_a_snapshot_can_be_closed(shared_cluster, tmp_path):
     source = """
         import _thread, os, queue, threading, time
