@@ -367,7 +367,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R511](bugs/R511-cut-interrupts-a-poll.md) · [R540](bugs/R540-no-cut-can-be-had.md): an actor that can have no cut is replayed. **Still open, in whole or in part.**
 - [R600](bugs/R600-fork-hung-in-a-replay.md): an async actor hung as it forked in its replay.
 - [R601](bugs/R601-call-loses-its-arguments.md): a call was run without its arguments after a restore from a cut.
-- [K862](bugs/K862-thread-before-the-takeover.md): a library's thread can crash a restored worker. **Still open, in whole or in part.**
+- [K862](bugs/K862-thread-before-the-takeover.md): a library's thread could crash a restored worker.
+- [O867](bugs/O867-snapshot-takes-a-low-descriptor.md): a snapshot took a descriptor that a script had just closed.
 - [K864](bugs/K864-restored-process-lost-its-claims.md): a process that was restored from a cut lost its claims.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock pile up on a crowded machine. **Still open, in whole or in part.**
 - [N861](bugs/N861-actor-never-answered.md): a new actor never answered. **Still open, in whole or in part.**
