@@ -22,7 +22,8 @@
   list of those shows who holds one, and a restored process takes it again.
 - **To unlock or close is a change too.** That cut does not count on the lock, so a file can be lent.
 - **A cut needs the interpreter,** which a caller may hold while it waits for the very thread that writes. That thread gives up after 2 s without it, and sooner each time.
-- **Waiting has a limit** of 20 s and nine tenths of the time, or a million small commits would take hours. Beyond it a task repeats writes as before. That is a choice, and not a proof.
+- **Waiting has no limit,** though a million small commits take hours. It had one at first, of 20 s and nine tenths of the time, beyond which a task repeated its writes in silence.
+- **A change that has no cut is not repeated unseen.** The step's tape names the file by its inode and birth, and a replay that is about to change it again has differed (`files/repeats.rs`).
 
 ## Appends share their cuts
 

@@ -4,6 +4,10 @@
 
 **Found by** [the workloads on real libraries](../library-workloads.md), as `XgBoostRounds-actor-node`.
 
-**What is known.** Tasks and async actors were right in the last run. The first release was right in one run of each, which is too few to call this new. It seems that the call's native read is not logged ahead of its write.
+**Cause.** There were two. An actor that had once had an image with a reply began to watch for locks, and that took all of its native calls off the tape for good.
+And a file that was begun afresh with no tape had no cut ahead of it, since to write it again was taken to be harmless. That is so only if a replay would read the same.
 
-**Still open.** `tests/bugs/commands/native_update_of_a_model_is_made_twice.py` shows it. No fix has been tried.
+**Fix.** To watch for locks ends no logging. A read that no tape has is noted, and a cut goes ahead of the job's next change to any file, be that logged, Python's, or afresh (`files/untaped.rs`).
+Another goes ahead of closing a file that no tape has, so that a replay does not write it over a later version.
+
+**Test.** `native_update_of_a_model_is_made_twice.py` has eight ways. Six were wrong, two of them in tasks, which read in a library's thread.

@@ -488,6 +488,14 @@ class CoveredChanges:
         """Whether the job has made one that a replay would repeat, but for appends to logs."""
 
     @staticmethod
+    def note_untaped_read() -> None:
+        """A replay would read that file as it is by then, so a cut goes ahead of the job's next change."""
+
+    @staticmethod
+    def has_untaped_reads() -> bool:
+        """Whether the next save would take such a cut."""
+
+    @staticmethod
     def begin_cut() -> tuple[int, int]:
         """Ahead of listing the files. The process's token, and the descriptor that is giving up its locks, or -1."""
 

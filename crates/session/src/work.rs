@@ -261,7 +261,7 @@ impl Work {
     }
 
     /// The steps that are under way, in a fixed order.
-    pub(crate) fn begun(&self) -> Vec<TaskId> {
+    pub fn begun(&self) -> Vec<TaskId> {
         self.steps.keys().copied().collect::<BTreeSet<_>>().into_iter().collect()
     }
 

@@ -154,6 +154,11 @@ impl<'a> Recorder<'a> {
         state.session.work().reader(self.context()).map(|(step, branch)| (step.id, branch))
     }
 
+    /// For a thread that belongs to none of them.
+    pub fn running_steps(self) -> Vec<TaskId> {
+        self.state().map(|state| state.session.work().begun()).unwrap_or_default()
+    }
+
     /// Makes the calling thread a branch of a step, or of none. Returns what it was.
     pub fn enter(self, branch: Option<(TaskId, Branch)>) -> Option<(TaskId, Branch)> {
         let context = self.context();

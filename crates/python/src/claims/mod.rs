@@ -84,7 +84,6 @@ pub fn claim_file(path: PathBuf, is_mapped: bool, tenure: Option<i64>) -> i64 {
 pub fn take_brief_locks() -> Vec<(OsString, bool)> {
     static DETOURS: Once = Once::new();
     CLAIMANT_PID.store(process::id(), Relaxed);
-    crate::files::suspend_logging();
     DETOURS.call_once(brief_locks::install);
     brief_locks::take()
 }

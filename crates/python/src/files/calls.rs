@@ -145,6 +145,17 @@ pub fn by_descriptor(call: &Syscall) -> ByDescriptor {
     }
 }
 
+/// The descriptor whose contents a call reads.
+pub fn source_of(call: &Syscall) -> Option<RawFd> {
+    let place = match call.number {
+        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_splice | SYS_copy_file_range => 0,
+        SYS_sendfile => 1,
+        SYS_mmap => 4,
+        _ => return None,
+    };
+    Some(call.arguments[place] as RawFd)
+}
+
 /// Whether a call that names no path may use this descriptor.
 pub fn uses(call: &Syscall, descriptor: RawFd) -> bool {
     let is_at = |places: &[usize]| places.iter().any(|place| call.arguments[*place] == descriptor as usize);

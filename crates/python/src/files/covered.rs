@@ -11,21 +11,15 @@ use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
-use std::time::{Duration, Instant};
 
 use libc::*;
 use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor, ByPath};
 use super::cutting::{self, Outcome};
-use super::{deferred, held, native, opened, sessions};
-
-/// A job that makes millions of changes would never end. It may wait for cuts so long at a stretch...
-const CREDIT: Duration = Duration::from_secs(20);
-/// ...and in the long run so many times as long as it does anything else.
-const WAITING_RATIO: u32 = 9;
-/// Once that is used up, it is left to its history until it has earned this much again.
-const LEAST_CREDIT: Duration = Duration::from_secs(1);
+use super::repeats::{self, Manner};
+use super::tape::Tape;
+use super::{deferred, held, native, opened, sessions, untaped};
 
 enum Change {
     /// It does the same if it is made twice.
@@ -37,35 +31,8 @@ enum Change {
     Naming(PathBuf),
 }
 
-struct Budget {
-    credit: Duration,
-    is_spent: bool,
-    rested_since: Option<Instant>,
-}
-
-const FULL_BUDGET: Budget = Budget { credit: CREDIT, is_spent: false, rested_since: None };
-
-/// Its lock is held from ahead of a cut until the change has been made, and never while the interpreter's is.
-static TURN: Mutex<Budget> = Mutex::new(FULL_BUDGET);
-
-impl Budget {
-    fn allows_wait(&mut self) -> bool {
-        let earned = self.rested_since.replace(Instant::now()).map_or(Duration::ZERO, |it| it.elapsed().min(CREDIT));
-        self.credit = (self.credit + earned * WAITING_RATIO).min(CREDIT);
-        self.is_spent &= self.credit < LEAST_CREDIT;
-        !self.is_spent
-    }
-
-    fn end_wait(&mut self) {
-        let waited = self.rested_since.replace(Instant::now()).map_or(Duration::ZERO, |it| it.elapsed());
-        self.credit = self.credit.saturating_sub(waited.min(LEAST_CREDIT)); // A machine may have been slow.
-        self.is_spent = self.credit.is_zero();
-    }
-}
-
-pub fn end_task() {
-    _ = TURN.try_lock().map(|mut budget| *budget = FULL_BUDGET);
-}
+/// It is held from ahead of a cut until the change has been made, and never while the interpreter's lock is.
+static TURN: Mutex<()> = Mutex::new(());
 
 impl Change {
     fn of(call: &Syscall) -> Option<Self> {
@@ -87,6 +54,7 @@ impl Change {
         let descriptor = call.arguments[0] as RawFd;
         let is_release = match calls::by_descriptor(call) {
             ByDescriptor::Write | ByDescriptor::Change => false,
+            ByDescriptor::Close if untaped::take_author(descriptor) => return Some(Change::Release(descriptor)),
             ByDescriptor::Close if held::has_changes() => true,
             ByDescriptor::Lock { .. } if held::has_changes() && calls::unlocks_all(call) => true,
             _ => return None,
@@ -106,30 +74,41 @@ impl Change {
     }
 
     /// Waits for a cut, and returns what makes the change. None if the job is left to its history.
-    fn cover<'a>(
-        &'a self,
-        call: &'a Syscall,
-        budget: &mut Budget,
-        is_awaited: fn() -> bool,
-    ) -> Option<impl Fn() -> i64 + use<'a>> {
-        if !budget.allows_wait() {
-            return (held::go_without_cut(), None).1;
+    fn cover<'a>(&'a self, call: &'a Syscall) -> Option<impl Fn() -> i64 + use<'a>> {
+        if matches!(self, Change::Naming(_)) && (crate::noise::output_gate::has_drawn() || untaped::has_read()) {
+            held::note_changes(); // A replay would come to another name, or to other contents.
         }
-        if matches!(self, Change::Naming(_)) && crate::noise::output_gate::has_drawn() {
-            held::note_changes(); // A replay would come to another name.
-        }
+        let unsaved = self.note(call);
         let (sign, restores) = (self.sign(), held::restores());
         let released = if let Change::Release(descriptor) = self { Some(*descriptor) } else { None };
-        let (outcome, is_restored) = (held::take_cut(released), held::restores() != restores);
-        is_awaited().then(|| budget.end_wait());
-        let is_superseded = matches!(outcome, Outcome::Superseded) && released.is_none();
+        let outcome = if cutting::is_possible() { held::take_cut(released) } else { Outcome::Refused };
+        let is_restored = held::restores() != restores;
+        let is_superseded = match outcome {
+            Outcome::Refused if !is_restored && repeats::save(&unsaved) => return None,
+            Outcome::Refused => !is_restored,
+            Outcome::Superseded => released.is_none(),
+            Outcome::Taken => false,
+        };
         let make =
             move || is_restored.then(|| self.settle(call, sign)).flatten().unwrap_or_else(|| calls::perform(call));
-        (is_restored || !matches!(outcome, Outcome::Refused)).then_some(move || match self {
+        Some(move || match self {
             _ if is_superseded => sessions::FAILED,
             Change::Placed(descriptor) | Change::Append(descriptor) => held::change(*descriptor, make),
             Change::Release(_) | Change::Naming(_) => make(),
         })
+    }
+
+    /// For a replay that would come to it again. A restore puts a claimed file back, and a log has a count of its own.
+    fn note(&self, call: &Syscall) -> Vec<Tape> {
+        match (self, calls::by_path(call)) {
+            _ if crate::claims::is_claimed(call) => Vec::new(),
+            (Change::Placed(descriptor) | Change::Append(descriptor), _) if !opened::is_log(*descriptor) => {
+                let path = fs::read_link(opened::link_to(*descriptor));
+                path.map(|path| repeats::note_change(&path, Manner::InPlace)).unwrap_or_default()
+            }
+            (Change::Naming(source), Some((ByPath::Move, _))) => repeats::note_change(source, Manner::Afresh),
+            _ => Vec::new(),
+        }
     }
 
     /// What shows later whether it has been made.
@@ -175,11 +154,14 @@ pub fn handle(call: &Syscall) -> Option<i64> {
         }
         deferred::await_all();
     }
-    cutting::is_possible().then_some(())?;
+    cutting::gate()?;
     let _covering = held::Covering::begin();
+    if !cutting::is_possible() {
+        return change.cover(call).map(|make| make());
+    }
     cutting::without_interpreter(|| {
-        let mut budget = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        let make = change.cover(call, &mut budget, || true)?;
+        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let make = change.cover(call)?;
         upwell_interpose::note(call);
         (call.number == SYS_close).then(|| upwell_interpose::mark_as_closed(call.arguments[0] as RawFd));
         Some(make())
@@ -187,12 +169,15 @@ pub fn handle(call: &Syscall) -> Option<i64> {
 }
 
 /// For a batch of deferred appends. `write` is given what makes it, whether or not that could have a cut.
-pub fn append(call: &Syscall, is_awaited: fn() -> bool, write: impl FnOnce(&dyn Fn() -> i64)) {
-    let _covering = held::Covering::begin();
-    let (change, mut budget) =
-        (Change::Append(call.arguments[0] as RawFd), TURN.lock().unwrap_or_else(PoisonError::into_inner));
-    match change.cover(call, &mut budget, is_awaited) {
-        Some(make) => write(&make),
-        None => write(&|| (upwell_interpose::note(call), calls::perform(call)).1),
+pub fn append(call: &Syscall, write: impl FnOnce(&dyn Fn() -> i64)) {
+    with_cover(call, &Change::Append(call.arguments[0] as RawFd), write);
+}
+
+/// For a thread of the engine's that does not hold the interpreter.
+fn with_cover<T>(call: &Syscall, change: &Change, act: impl FnOnce(&dyn Fn() -> i64) -> T) -> T {
+    let (_covering, _turn) = (held::Covering::begin(), TURN.lock().unwrap_or_else(PoisonError::into_inner));
+    match change.cover(call) {
+        Some(make) => act(&make),
+        None => act(&|| (upwell_interpose::note(call), calls::perform(call)).1),
     }
 }

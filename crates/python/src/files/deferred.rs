@@ -124,7 +124,7 @@ fn write_all() {
         while !rest.is_empty() {
             let arguments = [descriptor as usize, rest.as_ptr().expose_provenance(), rest.len(), 0, 0, 0];
             let call = Syscall { number: SYS_write, arguments, caller: 0, is_claimed: false };
-            covered::append(&call, is_awaited, |make| {
+            covered::append(&call, |make| {
                 let mut queue = queue(); // So that no size counts these bytes twice.
                 let result = make();
                 rest = usize::try_from(result).ok().filter(|count| *count > 0).map_or(&[], |count| &rest[count..]);

@@ -16,7 +16,7 @@ use upwell_client::{Clock, Site};
 use upwell_files::entries::Stamp;
 
 use super::cutting::{self, Outcome};
-use super::{mutexes, opened};
+use super::{mutexes, opened, untaped};
 
 const MARK: &str = "user.upwell.covered";
 /// A file is dated as a write begins. This allows for a busy processor.
@@ -44,7 +44,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn this_process() -> u64 {
+pub fn this_process() -> u64 {
     let (id, restores) = upwell_snapshot::incarnation();
     u64::from(id) << 32 | u64::from(restores)
 }
@@ -86,7 +86,7 @@ pub fn await_locks() {
 /// As [`cutting::take`], for a cut whose files are listed from now on. It does not count on the lock that is `released`.
 pub fn take_cut(released: Option<RawFd>) -> Outcome {
     RELEASED.store(released.unwrap_or(-1), SeqCst);
-    let listings = LISTINGS.load(SeqCst);
+    let (listings, has_read) = (LISTINGS.load(SeqCst), has_changes() && untaped::take_read());
     let outcome = loop {
         let outcome = cutting::take();
         if !matches!(outcome, Outcome::Taken) || LISTINGS.load(SeqCst) != listings {
@@ -95,6 +95,7 @@ pub fn take_cut(released: Option<RawFd>) -> Outcome {
     };
     await_locks();
     RELEASED.store(-1, SeqCst);
+    (has_read && !matches!(outcome, Outcome::Taken)).then(untaped::note_read);
     WAS_COVERED.store(matches!(outcome, Outcome::Taken), SeqCst);
     outcome
 }
@@ -109,11 +110,6 @@ pub fn cover_draw() -> bool {
     let outcome = cutting::without_interpreter(cutting::take);
     await_locks();
     matches!(outcome, Outcome::Taken)
-}
-
-pub fn go_without_cut() {
-    WAS_COVERED.store(false, SeqCst);
-    cutting::gate().inspect(|gate| gate.leave_behind());
 }
 
 /// Whether the last change had its cut.
@@ -194,6 +190,16 @@ impl CoveredChanges {
     #[staticmethod]
     fn has_any() -> bool {
         has_changes()
+    }
+
+    #[staticmethod]
+    fn note_untaped_read() {
+        untaped::note_read();
+    }
+
+    #[staticmethod]
+    fn has_untaped_reads() -> bool {
+        untaped::has_read() && cutting::is_possible()
     }
 
     #[staticmethod]

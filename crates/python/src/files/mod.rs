@@ -22,9 +22,13 @@ mod opened;
 #[cfg(target_arch = "x86_64")]
 mod protected;
 #[cfg(target_arch = "x86_64")]
+mod repeats;
+#[cfg(target_arch = "x86_64")]
 mod sessions;
 #[cfg(target_arch = "x86_64")]
 mod tape;
+#[cfg(target_arch = "x86_64")]
+mod untaped;
 
 /// No other processor has the net.
 #[cfg(not(target_arch = "x86_64"))]
@@ -35,6 +39,15 @@ mod native {
     pub fn is_logging() -> bool {
         false
     }
+}
+#[cfg(not(target_arch = "x86_64"))]
+mod repeats {
+    pub fn handle_image() {}
+}
+#[cfg(not(target_arch = "x86_64"))]
+mod untaped {
+    pub use super::native::{end_task as cover_reads, end_task as note_read};
+    pub use super::native::{is_logging as has_read, is_logging as take_read};
 }
 #[cfg(not(target_arch = "x86_64"))]
 mod deferred {
@@ -74,6 +87,7 @@ use upwell_files::{Disks, Ledger, Tracker, changes};
 pub use self::held::{CoveredChanges, cover_draw};
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
+pub use self::untaped::cover_reads;
 
 /// What is there can be made again, or is no file.
 const PASSED_OVER: [&[u8]; 2] = [b"/.cache/", b"/__pycache__"];
@@ -150,6 +164,12 @@ pub fn await_appends() {
     if !upwell_interpose::is_claimed() {
         deferred::await_all();
     }
+}
+
+/// Ahead of an ordinary image. Unless that `is_awaited`, it may come to nothing after the job has gone on.
+pub fn handle_image(is_awaited: bool) {
+    repeats::handle_image();
+    is_awaited.then(untaped::take_read);
 }
 
 fn claim_thread() {

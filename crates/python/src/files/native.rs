@@ -74,7 +74,7 @@ fn with_step<T>(tape: Tape, act: impl FnOnce(&mut StepState) -> T) -> Option<T> 
 }
 
 pub fn end_task() {
-    super::covered::end_task();
+    super::untaped::end_task();
     if HAS_STEPS.load(Relaxed) || IS_SUSPENDED.load(Relaxed) {
         [&HAS_STEPS, &IS_SUSPENDED].iter().for_each(|flag| flag.store(false, Relaxed));
         let mut state = state();

@@ -4,7 +4,7 @@ use upwell_interpose::{Effect, Excuse, Observer, Syscall, Verdict, set_excuse};
 
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::notes::{self, Act};
-use super::{covered, deferred, displaced, held, mapped, native, opened};
+use super::{covered, deferred, displaced, held, mapped, native, opened, untaped};
 
 pub struct Files;
 
@@ -25,7 +25,9 @@ impl Observer for Files {
                 (needs_locks && !call.is_claimed).then(held::await_locks);
                 let is_write = kind == ByDescriptor::Write && !call.is_claimed;
                 let refusal = is_write.then(|| native::confirm_attempt(call.arguments[0] as i32)).flatten();
-                refusal.or_else(|| native::handle_descriptor(call, is_stand_ins)).or_else(|| handle_unlogged(call))
+                let result = refusal.or_else(|| native::handle_descriptor(call, is_stand_ins));
+                calls::source_of(call).filter(|_| result.is_none() && !is_stand_ins).map(untaped::handle_read);
+                result.or_else(|| handle_unlogged(call))
             }
             Some(_) if is_stand_ins => handle_unlogged(call),
             Some((_, arguments)) if arguments.iter().all(|it| is_machines(call, *it)) => None,
@@ -87,6 +89,12 @@ fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Opt
     let is_redirected = places.iter().any(Option::is_some);
     native::handle_path(&call, kind, arguments)
         .or_else(|| handle_unlogged(&call))
+        .or_else(|| match kind {
+            ByPath::Open { flags } if !arguments[0].is_installed(&call) => {
+                untaped::open(&call, &arguments[0].absolute(&call)?, flags)
+            }
+            _ => None,
+        })
         .or_else(|| is_redirected.then(|| (upwell_interpose::note(given), calls::perform(&call)).1))
 }
 

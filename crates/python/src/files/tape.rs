@@ -1,14 +1,15 @@
 //! The calling thread's tape, for a thread that stands in a system call.
 
+use std::path::Path;
 use std::ptr;
 
 use pyo3::ffi;
-use upwell_client::{Host, Recorder, Site};
+use upwell_client::{Host, Performer, Recorder, Site};
 use upwell_files::entries::{Entry, Output};
 use upwell_protocol::TaskId;
 use upwell_protocol::session::{Branch, PutKind};
 
-use super::{cutting, held};
+use super::{cutting, held, untaped};
 
 /// What is larger goes to the object store.
 const INLINE_BYTES: usize = 32 << 10;
@@ -28,6 +29,12 @@ impl Tape {
         let recorder = is_pythons.then(crate::inputs::recorder).flatten()?;
         let (step, branch) = recorder.reader().filter(|_| !upwell_client::OwnTape::is_mounted())?;
         Some(Tape { recorder, step, branch })
+    }
+
+    /// For any thread.
+    pub fn of_running_steps() -> Vec<Self> {
+        let recorder = Recorder(crate::inputs::session());
+        recorder.running_steps().into_iter().map(|step| Tape { recorder, step, branch: Branch::MAIN }).collect()
     }
 
     pub fn is_of(self, other: Tape) -> bool {
@@ -60,9 +67,10 @@ impl Tape {
     /// Returns whether all is saved. If not, this attempt is no longer the step's, and must change nothing.
     #[must_use]
     pub fn save(self) -> bool {
+        untaped::cover_reads();
         crate::noise::output_gate::prepare_logged_change();
         if !cutting::has_begun() {
-            return self.recorder.save(&self, true, false).is_ok();
+            return self.save_without_cut();
         }
         // A replay would repeat its covered changes, so the job keeps to its cuts.
         let _covering = held::Covering::begin();
@@ -71,9 +79,27 @@ impl Tape {
         is_saved
     }
 
+    /// The same for a job that is left to its history.
+    #[must_use]
+    pub fn save_without_cut(self) -> bool {
+        self.recorder.save(&self, true, false).is_ok()
+    }
+
+    /// It is saved with the next cut.
+    pub fn send(self) {
+        _ = self.recorder.save_tape(&self, false, false);
+    }
+
     /// For an entry that matters only once another change follows.
     pub fn save_by_next_change(self) {
-        _ = if cutting::has_begun() { self.recorder.save_tape(&self, false, false).is_ok() } else { self.save() };
+        if cutting::has_begun() { self.send() } else { _ = self.save() }
+    }
+
+    /// It returns once the node has judged that, unless that has ended this process.
+    pub fn report_repeat(self, path: &Path) {
+        let reason = format!("it came to changes to {} that it had made before, with no cut", path.display());
+        let report = |session| Performer(session).report_divergence(reason).and_then(|()| session.flush(&self));
+        self.recorder.0.map(report);
     }
 
     #[must_use]

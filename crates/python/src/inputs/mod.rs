@@ -176,6 +176,7 @@ impl Recorder {
     #[staticmethod]
     #[pyo3(signature = (*, waits=true, has_marker=false, follows_up=false))]
     fn save(py: Python, waits: bool, has_marker: bool, follows_up: bool) -> PyResult<()> {
+        (waits && !follows_up).then(crate::files::cover_reads);
         (!follows_up).then(crate::noise::output_gate::prepare_logged_change);
         recorder()
             .map_or(Ok(()), |it| it.save_with_cut(&Interpreter::new(py), waits, has_marker, follows_up))

@@ -273,6 +273,7 @@ impl Noise {
         writes::cut();
         // One that is taken for noise is waited for.
         (!is_noted()).then(output_gate::take_draw);
+        crate::files::handle_image(!is_noted());
         SHOWN.lock().values_mut().for_each(|is_saved| *is_saved = true);
     }
 

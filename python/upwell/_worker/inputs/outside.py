@@ -96,6 +96,7 @@ def summarise(content: bytes) -> Summary:
     """For what is too much to keep. That is noise, so the process is saved ahead of its next output instead."""
     touch_unrecorded()
     Noise.note()
+    CoveredChanges.note_untaped_read()
     return Summary.of(content)
 
 
@@ -228,7 +229,11 @@ def count_saves() -> int:
 def save_news(path: str | None = None, *, only_reads: bool = False) -> None:
     """Ahead of a change that may as well be made twice, provided that it is the same change."""
     markers.note_change(path, is_done=False)
-    if (here.strand and here.strand.is_background) or (Recorder.usage() or (1,))[0]:
+    if (
+        (here.strand and here.strand.is_background)
+        or (Recorder.usage() or (1,))[0]
+        or CoveredChanges.has_untaped_reads()
+    ):
         save(path, is_done=False, follows_up=only_reads)
 
 
