@@ -625,6 +625,12 @@ class Noise:
         """For a new worker's main thread. It does nothing unless the template was prepared."""
 
     @staticmethod
+    def postpone_handlers(signal: int, /) -> None:
+        """Native ones then wait until they could pass the output gate. The handler of `signal` must admit them."""
+
+    @staticmethod
+    def admit_signals() -> None: ...
+    @staticmethod
     def trace(descriptor: int, signal: int, /) -> None:
         """Each thing that the net notes is written there, and its thread is sent the signal."""
 

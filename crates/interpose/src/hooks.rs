@@ -11,6 +11,7 @@ use crate::{Output, Syscall};
 
 pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
 pub(crate) static OUTPUT_GATE: OnceLock<fn(&Syscall, Output)> = OnceLock::new();
+pub(crate) static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
 pub(crate) static REWRITER: OnceLock<Rewriter> = OnceLock::new();
 static MEMORY_WATCHER: OnceLock<MemoryWatcher> = OnceLock::new();
 static WATCHES_MEMORY: AtomicBool = AtomicBool::new(false);
@@ -48,6 +49,21 @@ pub fn set_observer(observer: &'static dyn Observer) {
 /// This one may allocate. For a `fork` it is called before that takes its locks, and for standard error not at all.
 pub fn set_output_gate(hold: fn(&Syscall, Output)) {
     OUTPUT_GATE.get_or_init(|| hold);
+}
+
+/// What a library's handler of a signal must keep clear of. All of these are called in such a handler.
+pub struct Interpreter {
+    /// By the calling thread.
+    pub is_held: fn() -> bool,
+    /// Has its main thread [admit](crate::admit_postponed_signals) them soon.
+    pub ask_for_pause: fn(),
+    /// Says whether the calling thread's inputs go unrecorded, and returns whether they did.
+    pub set_unrecorded: fn(bool) -> bool,
+}
+
+/// From now on the handlers that libraries set wait until their threads could pass the output gate.
+pub fn set_interpreter(interpreter: Interpreter) {
+    INTERPRETER.get_or_init(|| interpreter);
 }
 
 /// May change the arguments of a call that does not wait. A path that it points one to must lie in the buffer.

@@ -20,13 +20,14 @@ mod report;
 use std::ffi::c_long;
 
 pub use self::hooks::{
-    Observer, Reading, Rewriter, Verdict, set_clock_recorder, set_memory_watcher, set_observer, set_output_gate,
-    set_rewriter,
+    Interpreter, Observer, Reading, Rewriter, Verdict, set_clock_recorder, set_interpreter, set_memory_watcher,
+    set_observer, set_output_gate, set_rewriter,
 };
 pub use self::platform::{
-    adopt_thread, arm, disarm, exempt, is_accounted_for, is_claimed, is_in_handler, is_installed, is_rewritten,
-    is_unknown, is_up, mark_as_closed, mark_as_output, mark_as_recorded, note_secret, obstacle, prepare, read_memory,
-    resume_wait, set_claimed, set_excuse, start, take_secret, watch_for_secrets,
+    POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, disarm, exempt, has_postponed_signals,
+    is_accounted_for, is_claimed, is_in_handler, is_installed, is_rewritten, is_unknown, is_up, mark_as_closed,
+    mark_as_output, mark_as_recorded, may_use_engine, note_secret, obstacle, prepare, read_memory, resume_wait,
+    set_claimed, set_excuse, start, take_secret, watch_for_secrets,
 };
 pub use self::report::{Cause, cause, count, note, set_listener, take, take_draw, take_threads};
 

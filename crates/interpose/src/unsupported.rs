@@ -66,6 +66,18 @@ pub fn take_secret() -> bool {
 
 pub fn resume_wait(_: &mut libc::ucontext_t) {}
 
+pub const POSTPONED_SIGNAL: usize = usize::MAX;
+
+pub fn admit_postponed_signals() {}
+
+pub fn has_postponed_signals() -> bool {
+    false
+}
+
+pub fn may_use_engine() -> bool {
+    true
+}
+
 pub fn is_in_handler() -> bool {
     false
 }

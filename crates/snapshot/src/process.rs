@@ -12,6 +12,9 @@ use crate::{Declined, arch};
 
 const ALLOCATOR_TIMEOUT_S: u32 = 5;
 pub const SIGNALS: usize = 64;
+/// A POSIX timer that sends this is the engine's own, which makes it again in a restored process.
+pub static VALUE_OF_ENGINES_TIMERS: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+
 pub const TIMERS: [c_int; 3] = [libc::ITIMER_REAL, libc::ITIMER_VIRTUAL, libc::ITIMER_PROF];
 
 /// As the kernel has it. The C library would hide the signals that it reserves.
@@ -194,7 +197,9 @@ pub fn check_can_be_carried(with_children: bool) -> Result<(), Declined> {
     if !with_children && has_children() {
         return Err(Declined::Holds("a child process".into()));
     }
-    if fs::read("/proc/self/timers").is_ok_and(|timers| !timers.is_empty()) {
+    let value_in = |line: &str| usize::from_str_radix(line.strip_prefix("signal: ")?.split_once('/')?.1, 16).ok();
+    let is_programs = |value: usize| Some(&value) != VALUE_OF_ENGINES_TIMERS.get();
+    if fs::read_to_string("/proc/self/timers").is_ok_and(|it| it.lines().filter_map(value_in).any(is_programs)) {
         return Err(Declined::Holds("a POSIX timer".into()));
     }
     Ok(())

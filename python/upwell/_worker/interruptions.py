@@ -9,6 +9,7 @@ import threading
 import time
 from typing import TYPE_CHECKING, Any
 
+from upwell._native import Noise
 from upwell._process import process, thread
 from upwell._worker import unwinding
 from upwell._worker.library import ENTERING
@@ -22,7 +23,8 @@ if TYPE_CHECKING:
 # Only a signal ends a sleep. It is not SIGINT, which should still end the process.
 _SIGNAL = signal.SIGRTMIN + 3
 _RETRY_S = 0.01
-# A signal that comes just before a sleep begins is not handled until that ends. This one does nothing but end it.
+# A signal that comes just before a sleep begins is not handled until that ends. This one only ends it, and gives
+# native code's handlers a place to run.
 _NUDGE = signal.SIGRTMIN + 4
 _NUDGE_DELAYS_S = 0.05, 0.5, 5.0
 
@@ -92,7 +94,8 @@ def listen(performer: Performer) -> None:
 
     report_unraisable, sys.unraisablehook = sys.unraisablehook, handle_unraisable
     signal.signal(_SIGNAL, raise_if_cancelled)
-    signal.signal(_NUDGE, lambda *_: None)
+    signal.signal(_NUDGE, lambda *_: Noise.admit_signals())
+    Noise.postpone_handlers(_NUDGE)
     performer.on_cancel(interrupt)
 
 

@@ -50,7 +50,7 @@ fn timeout_of(number: i64, [_, second, ..]: [usize; 6]) -> Option<Timeout> {
     })
 }
 
-fn now_us() -> i64 {
+pub fn now_us() -> i64 {
     let mut time = [0_i64; 2];
     // SAFETY: the kernel writes one `timespec` there.
     unsafe { call(SYS_clock_gettime, [CLOCK_MONOTONIC as usize, address_mut(&mut time)]) };

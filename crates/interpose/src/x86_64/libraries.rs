@@ -12,6 +12,8 @@ static FOUND: OnceLock<Libraries> = OnceLock::new();
 #[derive(Default)]
 pub struct Library {
     pub code: Range<usize>,
+    /// With its data.
+    pub whole: Range<usize>,
     /// What the loader has filled in and then protected, such as the addresses of the functions that it imports.
     pub relocated: Range<usize>,
 }
@@ -35,7 +37,7 @@ pub fn find(interpreter: usize) -> io::Result<()> {
 }
 
 pub fn get() -> &'static Libraries {
-    const NONE: Library = Library { code: 0..0, relocated: 0..0 };
+    const NONE: Library = Library { code: 0..0, whole: 0..0, relocated: 0..0 };
     FOUND.get().unwrap_or(const { &Libraries { engine: NONE, interpreter: NONE, c: NONE, any_call: 0..0 } })
 }
 
@@ -65,8 +67,13 @@ pub fn for_each(mut visit: impl FnMut(&[u8], Library)) {
             start..start + segment.p_memsz as usize
         };
         let relocated = segments.iter().find(|it| it.p_type == libc::PT_GNU_RELRO).map(range_of).unwrap_or_default();
+        let loaded = segments.iter().filter(|it| it.p_type == libc::PT_LOAD).map(range_of);
+        let whole = loaded.reduce(|first, next| first.start..next.end).unwrap_or_default();
         for code in segments.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_X != 0) {
-            visit(path.to_bytes(), Library { code: range_of(code), relocated: relocated.clone() });
+            visit(
+                path.to_bytes(),
+                Library { code: range_of(code), whole: whole.clone(), relocated: relocated.clone() },
+            );
         }
         0
     }

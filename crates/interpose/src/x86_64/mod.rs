@@ -8,6 +8,7 @@ mod interruptions;
 mod libraries;
 mod outputs;
 mod paths;
+mod postponed;
 mod secrets;
 mod side_stack;
 mod signals;
@@ -28,6 +29,7 @@ pub use self::descriptors::{
     is_accounted_for, is_rewritten, is_unknown, mark_as_closed, mark_as_output, mark_as_recorded,
 };
 pub use self::paths::is_installed;
+pub use self::postponed::{POSTPONED_SIGNAL, admit_postponed_signals, has_postponed_signals, may_use_engine};
 pub use self::sys::read_memory;
 pub use self::table::name_of;
 use self::thread::Thread;
@@ -88,6 +90,7 @@ pub fn arm() {
     if is_up() && Thread::current().is_caught.get() && !stubs::dispatch_on() {
         threads::escape(0);
     }
+    postponed::resume();
 }
 
 /// For a thread that is about to turn into an image, which takes away its selector and the handler.

@@ -5,11 +5,11 @@
 
 use std::ffi::{c_int, c_void};
 use std::mem::offset_of;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use super::sys::{MASK_BYTES, address, address_mut, call, read_words};
 use super::thread::{self, Thread};
-use super::{stubs, trap};
+use super::{postponed, stubs, trap};
 use crate::Syscall;
 
 const SIGNALS: usize = 64;
@@ -19,6 +19,7 @@ const SIGSEGV_BIT: usize = 1 << (libc::SIGSEGV - 1);
 /// No cut could stop a thread that had this blocked.
 const STOP_BIT: usize = 1 << (super::side_stack::STOP_SIGNAL - 1);
 const HAS_RESTORER: usize = 0x0400_0000;
+const RESETS: usize = libc::SA_RESETHAND.cast_unsigned() as usize;
 const FAULT: i64 = -libc::EFAULT as i64;
 /// What the handler needs of a stack, beyond the kernel's frame.
 const HANDLER_BYTES: usize = 1536;
@@ -28,6 +29,9 @@ type Action = [usize; 4];
 
 /// The program's, by the signal's number.
 static HANDLERS: [AtomicUsize; SIGNALS + 1] = [const { AtomicUsize::new(0) }; SIGNALS + 1];
+static MAY_BE_POSTPONED: [AtomicBool; SIGNALS + 1] = [const { AtomicBool::new(false) }; SIGNALS + 1];
+/// The flags in which the kernel's action differs from the program's for that.
+static CHANGED_FLAGS: [AtomicUsize; SIGNALS + 1] = [const { AtomicUsize::new(0) }; SIGNALS + 1];
 static PROGRAMS_SIGSYS: [AtomicUsize; 4] = [const { AtomicUsize::new(0) }; 4];
 
 /// A handler's calls are caught even if it has interrupted one of the engine's.
@@ -41,8 +45,10 @@ extern "C" fn wrapper(signal: c_int, info: *mut libc::siginfo_t, context: *mut c
         "mov edi, {unblock}; lea rsi, [rip + {bit}]; xor edx, edx; mov r10d, {mask_bytes}; mov eax, {mask}; syscall",
         "mov rdi, r8; mov rsi, r9; pop rdx; .cfi_adjust_cfa_offset -8",
         "mov byte ptr fs:[{is_in_handler}], 1; mov byte ptr fs:[{selector}], {block}",
+        "mov edi, edi; lea r11, [rip + {may_be_postponed}]; cmp byte ptr [r11 + rdi], 0; je 2f",
+        "movzx ecx, word ptr [rsp]; lea r11, [rip + {handlers}]; mov r8, [r11 + 8 * rdi]; call {postpone}; jmp 3f",
         "2: mov edi, edi; lea r11, [rip + {handlers}]; xor eax, eax; call [r11 + 8 * rdi]",
-        "pop rcx; .cfi_adjust_cfa_offset -8",
+        "3: pop rcx; .cfi_adjust_cfa_offset -8",
         "mov fs:[{selector}], cx",
         "ret",
         ".cfi_endproc",
@@ -55,6 +61,8 @@ extern "C" fn wrapper(signal: c_int, info: *mut libc::siginfo_t, context: *mut c
         mask_bytes = const MASK_BYTES,
         bit = sym SIGSYS_BIT,
         handlers = sym HANDLERS,
+        may_be_postponed = sym MAY_BE_POSTPONED,
+        postpone = sym postponed::handle,
     )
 }
 
@@ -79,15 +87,28 @@ fn swap_programs(signal: usize, mut new: Option<Action>) -> (i64, Action) {
         PROGRAMS_SIGSYS.iter().zip(new.unwrap_or(old)).for_each(|(kept, word)| kept.store(word, SeqCst));
         return (0, old);
     }
-    let mut earlier = HANDLERS[signal].load(SeqCst);
-    if let Some([handler, ..]) = new.as_mut().filter(|it| it[0] > libc::SIG_IGN && it[0] != wrapper_address()) {
+    let (mut earlier, changed_flags) = (HANDLERS[signal].load(SeqCst), CHANGED_FLAGS[signal].load(SeqCst));
+    new.filter(|it| it[0] != earlier && it[0] != wrapper_address()).inspect(|_| postponed::forget(signal as c_int));
+    if let Some([handler, flags, ..]) = new.as_mut().filter(|it| it[0] > libc::SIG_IGN && it[0] != wrapper_address()) {
+        let may_wait = crate::hooks::INTERPRETER.get().is_some() && postponed::applies_to(signal as c_int, *handler);
+        // Its details must be kept, and its action must last until it has run.
+        let kernels = if may_wait { (*flags | libc::SA_SIGINFO as usize) & !RESETS } else { *flags };
+        MAY_BE_POSTPONED[signal].store(may_wait, SeqCst);
+        CHANGED_FLAGS[signal].store(std::mem::replace(flags, kernels) ^ kernels, SeqCst);
         earlier = HANDLERS[signal].swap(std::mem::replace(handler, wrapper_address()), SeqCst);
     }
     let (result, mut old) = swap_kernels(signal, new);
     if old[0] == wrapper_address() {
-        old[0] = earlier;
+        (old[0], old[1]) = (earlier, old[1] ^ changed_flags);
     }
     (result, old)
+}
+
+/// For a handler that may have been postponed, as it is about to run.
+pub fn reset_if_asked(signal: usize) {
+    if CHANGED_FLAGS[signal].load(SeqCst) & RESETS != 0 {
+        swap_programs(signal, Some(Action::default()));
+    }
 }
 
 /// Takes over those that were set before any call was caught.
@@ -156,6 +177,8 @@ pub fn set_mask(request: &Syscall, context: &mut libc::ucontext_t) -> Option<i64
         }
         let wanted = std::ptr::with_exposed_provenance::<usize>(new).read_unaligned();
         let before = std::mem::replace(mask_in(context), (kept | wanted) & !SIGSYS_BIT & !SIGSEGV_BIT & !stop_bit);
+        // A call spoils this register anyway, and a signal that comes at once can tell by it where it is.
+        context.uc_mcontext.gregs[libc::REG_R11 as usize] = postponed::POSTPONED_SIGNAL as i64;
         Some(write_words(old, [before]))
     }
 }

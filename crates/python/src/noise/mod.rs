@@ -29,6 +29,7 @@ use upwell_client::Outgoing;
 use upwell_protocol::Digest;
 
 use self::addresses::Address;
+pub use self::net::admit_signals;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 pub use self::rebinding::past_stub;
 use crate::payload::Source;
@@ -123,6 +124,16 @@ impl Noise {
     #[staticmethod]
     fn start_net() {
         net::start();
+    }
+
+    #[staticmethod]
+    fn postpone_handlers(signal: i32) {
+        net::postpone_handlers(signal);
+    }
+
+    #[staticmethod]
+    fn admit_signals(py: Python) {
+        admit_signals(py);
     }
 
     #[staticmethod]

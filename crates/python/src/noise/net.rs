@@ -37,6 +37,30 @@ pub fn start() {
     upwell_interpose::start();
 }
 
+/// A library's handlers wait until they could pass the output gate. Python's handler of `signal` must [`admit_signals`].
+pub fn postpone_handlers(signal: c_int) {
+    static SIGNAL: OnceLock<c_int> = OnceLock::new();
+    SIGNAL.get_or_init(|| signal);
+    upwell_snapshot::VALUE_OF_ENGINES_TIMERS.get_or_init(|| upwell_interpose::POSTPONED_SIGNAL);
+    // SAFETY: these only read the thread's state, or are meant for handlers. A library's own thread must not touch
+    // thread-local variables.
+    upwell_interpose::set_interpreter(unsafe {
+        upwell_interpose::Interpreter {
+            is_held: || ffi::PyGILState_Check() != 0,
+            ask_for_pause: || _ = SIGNAL.get().map(|signal| ffi::PyErr_SetInterruptEx(*signal)),
+            set_unrecorded: |is_unrecorded| {
+                !ffi::PyGILState_GetThisThreadState().is_null() && upwell_client::Recorder::set_paused(is_unrecorded)
+            },
+        }
+    });
+}
+
+pub fn admit_signals(py: Python) {
+    if upwell_interpose::has_postponed_signals() {
+        py.detach(upwell_interpose::admit_postponed_signals);
+    }
+}
+
 /// Writes a line for each thing that is noted, and has its thread handle the signal before it goes on.
 pub fn trace(descriptor: RawFd, signal: c_int) {
     static TARGET: OnceLock<(RawFd, c_int)> = OnceLock::new();

@@ -35,8 +35,9 @@ pub fn take_draw() -> bool {
 
 /// For a call that nothing logs.
 pub fn hold(_call: &Syscall, output: Output) {
-    let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return };
-    if output == Output::Lasting && take_draw() && !files::cover_draw() {
+    let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
+    let may_cut = !upwell_interpose::is_in_handler();
+    if output == Output::Lasting && may_cut && take_draw() && !files::cover_draw() {
         HAS_DRAWN.store(true, SeqCst);
     }
     // Libraries read clocks between any two calls, and these show nothing of them for good.
@@ -44,7 +45,7 @@ pub fn hold(_call: &Syscall, output: Output) {
     if Worker(session).has_unsaved_past(with_native_clocks) {
         // SAFETY: it only compares the thread's state with the current one.
         let wait = || Worker(session).await_saved_past(unsafe { ffi::PyGILState_Check() } != 0);
-        if cutting::has_begun() { cutting::without_interpreter(wait) } else { wait() }
+        if may_cut && cutting::has_begun() { cutting::without_interpreter(wait) } else { wait() }
     }
 }
 
