@@ -31,4 +31,4 @@ pub use worker::capturer::{Capturer, Holdings};
 pub use worker::gate::{Gate, Sealed};
 pub use worker::performer::Performer;
 pub use worker::{Inputs, Worker};
-pub use worker::{footprint, last_words};
+pub use worker::{footprint, last_words, write_lease};

@@ -251,6 +251,11 @@ impl Coordinator {
         self.view.as_ref()
     }
 
+    /// When a neighbour last said that it hears this node, if it has any.
+    pub fn heard_at(&self) -> Option<Time> {
+        if let Life::Member(watch) = &self.life { watch.heard_at() } else { None }
+    }
+
     /// A voter names the leader that it follows now, and any other node the one that made the latest view.
     pub fn leader(&self) -> Option<NodeId> {
         self.view.as_ref().and(self.leader_peer()).map(|leader| leader.node)

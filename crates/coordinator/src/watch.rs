@@ -53,11 +53,16 @@ pub(crate) struct Watch {
     timeouts: Timeouts,
     neighbours: Vec<Neighbour>,
     next_beat: Time,
+    heard_at: Time,
 }
 
 impl Watch {
     pub fn new(timeouts: Timeouts) -> Self {
-        Watch { timeouts, neighbours: Vec::new(), next_beat: Time(0) }
+        Watch { timeouts, neighbours: Vec::new(), next_beat: Time(0), heard_at: Time(0) }
+    }
+
+    pub fn heard_at(&self) -> Option<Time> {
+        (!self.neighbours.is_empty()).then_some(self.heard_at)
     }
 
     /// Called for each new state. That may have a new leader, who has heard no reports, so they are repeated at once.
@@ -97,6 +102,7 @@ impl Watch {
         (neighbour.last_beat, neighbour.last_sent_at) = (now, Some(Time(sent_at_us)));
         neighbour.sample = echo_us.map(|echo_us| (now - Time(echo_us)).min(self.timeouts.longest));
         if heard {
+            self.heard_at = self.heard_at.max(Time(echo_us.unwrap_or(0)).min(now));
             neighbour.is_suspect = false;
             neighbour.suspect_at = now + neighbour.patience(now, self.timeouts);
         }

@@ -12,6 +12,7 @@ use crate::{Output, Syscall};
 pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
 pub(crate) static OUTPUT_GATE: OnceLock<fn(&Syscall, Output)> = OnceLock::new();
 pub(crate) static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
+pub(crate) static LEASE: OnceLock<fn() -> bool> = OnceLock::new();
 pub(crate) static REWRITER: OnceLock<Rewriter> = OnceLock::new();
 static MEMORY_WATCHER: OnceLock<MemoryWatcher> = OnceLock::new();
 static WATCHES_MEMORY: AtomicBool = AtomicBool::new(false);
@@ -49,6 +50,11 @@ pub fn set_observer(observer: &'static dyn Observer) {
 /// This one may allocate. For a `fork` it is called before that takes its locks, and for standard error not at all.
 pub fn set_output_gate(hold: fn(&Syscall, Output)) {
     OUTPUT_GATE.get_or_init(|| hold);
+}
+
+/// No change to the outside is made while this is false, whether or not it is claimed. It is called from any handler.
+pub fn set_lease(is_held: fn() -> bool) {
+    LEASE.get_or_init(|| is_held);
 }
 
 /// What a library's handler of a signal must keep clear of. All of these are called in such a handler.

@@ -11,6 +11,7 @@ pub mod memory;
 pub mod private;
 pub mod tls;
 pub mod unix;
+pub mod write_lease;
 
 mod address;
 mod error;

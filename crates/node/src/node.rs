@@ -237,6 +237,11 @@ impl Node {
         self.commons.view.as_ref()
     }
 
+    /// When a neighbour last said that it hears this node. None if there is no other that could declare it dead.
+    pub fn heard_at(&self) -> Option<Time> {
+        self.coordinator.heard_at()
+    }
+
     pub fn status(&self) -> Status {
         let mut counts = Counts {
             blobs: self.commons.blobs.count() as u64,

@@ -1,6 +1,7 @@
 //! One incarnation of a node: the event loop. Each turn reads all that is ready, tells the node, does what it says,
 //! and writes once to each connection.
 
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
@@ -27,6 +28,7 @@ use crate::memory::{Gauge, HeapTrimmer};
 use crate::net::{Door, IoThreads, Parcel, Peers, Receivers, Senders, Source, Voucher};
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, signals};
+use crate::sessions::write_lease::WriteLease;
 use crate::sessions::{Acceptor, Sessions, Template, crowding};
 use crate::{Error, tokens};
 
@@ -47,6 +49,10 @@ pub trait Core {
     fn view(&self) -> Option<&View>;
     fn status(&self) -> Status;
     fn account(&self, now: Time, query: &Query) -> Account;
+
+    fn heard_at(&self) -> Option<Time> {
+        None
+    }
 }
 
 impl Core for Node {
@@ -73,6 +79,10 @@ impl Core for Node {
     fn account(&self, now: Time, query: &Query) -> Account {
         Node::account(self, now, query)
     }
+
+    fn heard_at(&self) -> Option<Time> {
+        Node::heard_at(self)
+    }
 }
 
 pub enum Ending {
@@ -97,6 +107,7 @@ pub struct Life<C> {
     _scrubber: Option<LogScrubber>,
     watermarks: Option<WatermarkFile>,
     voucher: Option<Voucher>,
+    write_lease: WriteLease,
     poll: Poll,
     alarm: Alarm,
     heap: HeapTrimmer,
@@ -193,6 +204,7 @@ impl<C: Core> Life<C> {
             _scrubber,
             watermarks,
             voucher,
+            write_lease: WriteLease::new(options.timeouts),
             poll,
             mailbox,
             mail,
@@ -516,6 +528,7 @@ impl<C: Core> Life<C> {
         self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.peers.flush(now, &mut self.inbox);
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
+        self.write_lease.renew(now, self.core.heard_at(), self.blobs.store.arena.as_fd());
         self.event_log.poll(now);
         self.blobs.scrub(now);
         self.blobs.trim(now);

@@ -1,5 +1,4 @@
-# Bug F121: open.
-# Symptom: "lines: got '122', expected"
+# Bug F121: fixed.
 """A task's machine freezes just ahead of the system call of an append. The task is finished elsewhere. The machine
 thaws, and the first attempt appends too. Right: the file has each line once."""
 

@@ -72,6 +72,7 @@ impl Connection {
     pub fn adopt(welcome: Welcome, socket: OwnedFd, memory: OwnedFd, alarm: &Arc<Alarm>) -> io::Result<Self> {
         let socket = Arc::new(Uninherited::new(socket));
         let memory = Memory::map(memory, socket.clone(), alarm.clone())?;
+        crate::write_lease::follow(memory.descriptors());
         let relay = Relay::new(&*socket).ok().map(Arc::new);
         Ok(Connection { memory: Some(memory), relay, ..Self::new(welcome, socket, FrameReader::default()) })
     }

@@ -10,6 +10,7 @@ pub mod nudge;
 pub mod performer;
 pub mod pool;
 mod vigil;
+pub mod write_lease;
 
 use std::mem;
 use std::time::{Duration, Instant};

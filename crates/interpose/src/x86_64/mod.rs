@@ -5,6 +5,7 @@ mod deadlines;
 mod descriptors;
 mod engine;
 mod interruptions;
+mod lease;
 mod libraries;
 mod outputs;
 mod paths;
@@ -56,6 +57,7 @@ pub fn prepare(interpreter: usize, installed: &[&[u8]]) -> io::Result<()> {
     libraries::find(interpreter)?;
     engine::exempt_imports()?;
     stubs::map_gadget()?;
+    lease::prepare();
     paths::set_folders(installed);
     // SAFETY: the child's handler makes only system calls.
     unsafe { libc::pthread_atfork(Some(outputs::before_fork), None, Some(leave_in_child)) };

@@ -51,7 +51,7 @@ pub fn changes_metadata(call: &Syscall) -> bool {
     CALLS.contains(&call.number)
 }
 
-fn output_of(call: &Syscall) -> Output {
+pub fn output_of(call: &Syscall) -> Output {
     if let Some(descriptor) = written_descriptor(call) {
         return match () {
             () if descriptors::is_accounted_for(descriptor as c_int) => Output::Repeatable,

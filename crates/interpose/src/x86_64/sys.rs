@@ -3,8 +3,6 @@
 use std::ffi::c_long;
 use std::{io, ptr};
 
-use crate::Syscall;
-
 pub const PAGE_BYTES: usize = 4096;
 pub const MASK_BYTES: usize = 8;
 
@@ -75,15 +73,4 @@ pub fn read_words<const N: usize>(address: usize) -> Option<[usize; N]> {
     // SAFETY: any bytes are valid words.
     let bytes = unsafe { std::slice::from_raw_parts_mut(words.as_mut_ptr().cast(), size_of_val(&words)) };
     (read_memory(address, bytes) == bytes.len()).then_some(words)
-}
-
-impl Syscall {
-    /// Makes the call there and then. No signal could interrupt it, so it must not be one that waits.
-    ///
-    /// # Safety
-    /// It must be the program's own call, or be sound with these arguments.
-    pub unsafe fn perform(&self) -> i64 {
-        // SAFETY: the caller's promise.
-        unsafe { call(self.number, self.arguments) }
-    }
 }

@@ -7,7 +7,7 @@ use libc::{REG_R8, REG_R9, REG_R10, REG_R11, REG_RAX, REG_RCX, REG_RDI, REG_RDX,
 use super::stubs::{self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, POLLS, SET_DISPATCH, SYSCALL, WAKE};
 use super::thread::Thread;
 use super::threads::{self, Start};
-use super::{deadlines, descriptors, interruptions, outputs, side_stack, signals, table};
+use super::{deadlines, descriptors, interruptions, lease, outputs, side_stack, signals, table};
 use crate::hooks::{OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
@@ -140,11 +140,15 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
             }
             _ => 0,
         };
-        if is_rewritten {
-            (duties & NOTE != 0).then(|| report::note(call));
+        if is_rewritten || lease::can_fence(call) {
+            let (is_noted, stack) = (duties & NOTE != 0, context.uc_mcontext.gregs[REG_RSP as usize] as usize);
+            is_noted.then(|| report::note_at(call.number, call.caller, stack));
             // SAFETY: it is the program's own call, as the engine would have it.
-            return answer(unsafe { call.perform() });
+            let result = unsafe { call.perform() };
+            report::IS_NOTED.fetch_or(is_noted, std::sync::atomic::Ordering::SeqCst);
+            return answer(result);
         }
+        lease::check(call, effect);
         Ok(duties | if listener.is_some() { OBSERVE } else { 0 })
     };
     let outcome = side_stack::run(context, ask).unwrap_or(Err(-libc::ENOMEM as i64));

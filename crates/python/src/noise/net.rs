@@ -34,6 +34,7 @@ pub fn prepare(installed: &[OsString]) -> io::Result<()> {
 
 pub fn start() {
     upwell_interpose::set_output_gate(super::output_gate::hold);
+    upwell_interpose::set_lease(upwell_client::write_lease::is_held);
     upwell_interpose::start();
 }
 

@@ -36,9 +36,9 @@ impl Arena {
     pub fn new(size_bytes: u64) -> io::Result<Arc<Self>> {
         let units = (size_bytes / UNIT_BYTES).clamp(1, UNITS_LIMIT);
         let memory = memfd_create("upwell-store", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        ftruncate(&memory, units * UNIT_BYTES)?;
+        ftruncate(&memory, units * UNIT_BYTES + upwell_link::write_lease::SIZE_BYTES)?;
         fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        let map = MmapOptions::new().map_raw(&memory)?;
+        let map = MmapOptions::new().len((units * UNIT_BYTES) as usize).map_raw(&memory)?;
         let blobs = (2 * (size_bytes / INLINE_LIMIT_BYTES as u64)).clamp(BLOBS_FLOOR, BLOBS_LIMIT);
         let allocator = Mutex::new(Allocator::with_max_allocs(units as u32, blobs as u32));
         Ok(Arc::new(Arena { memory, map, allocator, pages: Mutex::default(), bequeathed: Mutex::default() }))

@@ -12,6 +12,7 @@ mod outbox;
 mod session;
 mod template;
 mod wills;
+pub mod write_lease;
 
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
