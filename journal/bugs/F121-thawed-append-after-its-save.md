@@ -12,11 +12,21 @@
 
 **Cost.** A second save for each change on a machine so crowded that one takes over half a second.
 
-**Still open.** A machine may freeze in the microseconds between that look and the system call (`thawed_task_appends_in_the_act.py`), or its clock may stand still with it, as a paused virtual machine's can.
-No look can close that gap, since the call comes after it. Only the file system could refuse the write. Nothing has been tried for that.
-
 **Weighed.** A write at the logged offset would make a repeat harmless, but only where there is one writer. Nothing shows that no second will come, and its line would then be overwritten. A repeated line is the lesser harm.
 
 **A file that is written from its beginning** waited for no save at all, so a thawed actor made up to 14 more writes over its successor's later version. After a gap of half a second such a write now waits for a save, in Python and in native code.
-That leaves the one call that was under way, and a saver's, which the net takes for the engine's own. For an append no system could do better: its line must be written elsewhere, and POSIX has no way to revoke another host's descriptor.
-A whole file could be given a new inode by each recovery, which is not built.
+
+## A lease at each call
+
+That left a saver's writes, and a freeze between the look and the system call. Each changing call now needs [the node's lease](../output-gate.md#the-lease), and the kernel abandons a change to a file if its thread has been stopped since the look.
+
+**Tests.** `thawed_task_appends_in_the_act.py` and `thawed_savers_write_over_later_versions.py`.
+
+## What no system can prevent
+
+A whole machine may stop, kernel and all, after a call has entered the kernel and before its request has reached the file server. No code of ours runs between those two moments, so nothing on that machine can take the call back.
+Nor can it notice a pause during which all its clocks stood still, short of asking the others before each call, which leaves the same one call. The others cannot tell that machine from a dead one, so they must go on without it, or wait for ever.
+Only the file server could refuse the request, and POSIX has no way to revoke another host's access.
+
+A recovery could give each file a new inode, which would fence a write by descriptor. But the stale call may as well be an `open` with `O_TRUNC`, a `rename` or an `unlink`, which go by the name that the program has chosen.
+And a new inode would lose the lines of every other process that has the file open, after each recovery.

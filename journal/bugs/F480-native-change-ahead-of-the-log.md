@@ -7,7 +7,7 @@ Had the node died then, the parent would have drawn another.
 
 **Cause.** A node begins a step while its submission is still on its way to the copies. Python's stand-ins wait for a save before they change anything, and native code has none.
 
-**Fix.** [The net](../the-net.md) holds the first such change of each step until the log is saved to its end (`Worker::await_saved_order`). A program that runs ahead does not wait.
+**Fix.** [The net](../the-net.md) holds the first such change of each step until the log is saved to its end (`Worker::await_saved_past`). A program that runs ahead does not wait.
 
 **Tests.** `tests/net/test_early.py`: by a name, by contents and by a command, in a task, an actor and an async actor. All five fail on the first release.
 
@@ -18,7 +18,8 @@ Had the node died then, the parent would have drawn another.
 A task drew a name, had C make a folder of it, and its replay made a second (`native_change_rests_on_an_unsaved_draw.py`). The hook now sends the tape too, if that has anything new but native clocks, which libraries read between any two writes.
 A thread that keeps the GIL cannot wait for a cut, so it leaves the chain behind and waits for the log.
 
-## Still open
+## What native code has drawn
 
-- Noise, or a native clock, may decide a native change with no save between them: `native_change_rests_on_a_native_draw.py`.
-- A signal's handler does not wait, since it may have interrupted the session. Nor does a write to standard error, or a `fork` that passes the C library by: see [R600](R600-fork-hung-in-a-replay.md).
+Native entropy or a native clock still decided changes with no save between them, and a signal's handler waited for nothing. [The output gate](../output-gate.md) now holds all of those.
+
+**Tests.** `native_change_rests_on_a_native_draw.py`, and nine cases in `tests/net/test_output_gate.py`.

@@ -23,8 +23,8 @@ if TYPE_CHECKING:
 # Only a signal ends a sleep. It is not SIGINT, which should still end the process.
 _SIGNAL = signal.SIGRTMIN + 3
 _RETRY_S = 0.01
-# A signal that comes just before a sleep begins is not handled until that ends. This one only ends it, and gives
-# native code's handlers a place to run.
+# A signal that comes just before a sleep begins is not handled until that ends. This one only ends it,
+# and gives native code's handlers a place to run.
 _NUDGE = signal.SIGRTMIN + 4
 _NUDGE_DELAYS_S = 0.05, 0.5, 5.0
 

@@ -1,5 +1,5 @@
 # Bug F121: fixed.
-"""A machine freezes while its tasks write as fast as they can, by calls that wait for no save, as a saver's do. They are
+"""A machine freezes while its tasks write in a loop, by calls that wait for no save, as a saver's do. They are
 finished elsewhere. It thaws, and goes on writing. Right: each file stays as the later attempt has left it."""
 
 from harness import *

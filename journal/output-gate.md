@@ -1,0 +1,61 @@
+# One gate for all that leaves by a system call
+
+**Problem.** A call or a reply waited for the log, and for a checkpoint after noise. A change by native code waited only for its step's submission and its own thread's tape. So it could show a native draw, a native clock or
+another thread's input that no recovery would repeat ([F480](bugs/F480-native-change-ahead-of-the-log.md)). And a machine that thawed went on writing ([F121](bugs/F121-thawed-append-after-its-save.md)).
+
+**Decision.** [The net](the-net.md) sorts each call that others could notice (`interpose/src/x86_64/outputs.rs`), and one function holds it (`python/src/noise/output_gate.rs`), in whichever thread it is made.
+
+| The call | Waits for |
+|---|---|
+| Reads or closes a pipe or a socket, locks, reaps, prints, or writes a file that it has begun afresh | The submission, and the tapes of all the job's running steps |
+| Writes to a pipe, a socket or a device, signals, or is unknown | Also the clocks that native code has read, and the lease |
+| Changes a file or a folder, or starts a process | Also a cut, if native code has drawn entropy, or a library's own thread has read the time of day |
+| Is logged by a stand-in or on the tape | Its own save, which takes a cut along after such a draw, and the lease |
+
+**What it does not hold,** for whoever would let workers run ahead of the log behind it:
+
+- Standard error, since `malloc` writes there with its lock held. What an import does. Stores to shared memory.
+- A call under `unrecorded` in a task, or any of a program that runs ahead. Those wait only for the lease.
+- A send waits for no cut. gloo and gRPC would take one for each packet, and a replay repeats an open connection anyway.
+- The tape of an actor's thread that belongs to no step is sent with any save, but does not itself call for one.
+
+## Which cut
+
+A cut that holds a connection is [kept in reserve](reserve-cuts.md), and the job is replayed first. That replay would draw again. To make every such cut current would reset the connections of programs that are right today,
+as of one that logs in to a database and then appends to its log. So a logged change keeps the reserve, and the replay turns to it when it comes to a new change while logged ones lie ahead.
+An unlogged one leaves a replay nothing to compare, so its job keeps to its cuts.
+
+To count every unrecorded input as a draw was weighed, and not run: nearly each native writer first looks at a folder.
+
+## Handlers of signals
+
+A handler may have interrupted `malloc`, the session's lock or the interpreter, and a cut needs all three. In the first test a handler's `mkdir` never happened at all. It seems to have deadlocked in the hook for files.
+
+| Option | Why not |
+|---|---|
+| Another thread saves while the handler sleeps | It needs the same locks |
+| Pass the signal to a thread that holds none | A handler that leaves by `siglongjmp` must have its own thread |
+| Defer the change, and guess its result | That serves only `write` |
+| **Postpone the handler** | Chosen |
+
+A library's signal that finds its thread in the C library, in the engine, or holding the interpreter outside a system call is kept, and a timer sends the same signal every 200 µs (`postponed.rs`). So masks and restarts are still the kernel's.
+The interpreter is asked to pause between two bytecodes. After a handler that has waited, the program gets as long again, or a quick timer would starve it.
+
+Native code that keeps the interpreter until its handler has run can have no cut. After 2 s, and sooner each time, that handler runs and waits for the log alone. Faults, `SIGABRT`, `SIGPROF` and `SIGURG` are never postponed,
+since their handlers want the place that they have interrupted. What those write is a diagnostic of one attempt.
+
+## The lease
+
+| Option | Why not |
+|---|---|
+| A save after each gap, as before | It needs a tape and the session's lock, so it missed savers, library threads and handlers |
+| A lease that only neighbours' heartbeats renew | A node that reaches neither neighbour may live on through the voters, and would never write again |
+| **A lease that the node renews while it is awake** | Chosen |
+
+It lasts 1 s, and a node is declared dead after 1.35 s of silence at the least. A node that finds it run out renews it once a neighbour has heard it 0.6 s after it woke, or after 20 s. It lies at the end of the store's memory.
+A worker trusts a look for 250 ms, so most checks are one reading of the clock.
+
+A loop of writes under the net spends much of its time between the check and the call. So a change to a file is the last instruction of a restartable sequence, which the kernel abandons if the thread has been stopped since the check (`lease.rs`).
+Four tasks that wrote in a loop all overwrote their successors' files before, in one run. None did afterwards, in ten.
+
+**Cost.** One more `fstat` for each write, which was not measured. A node that stalls for a second holds its workers' changes back for about another.
