@@ -15,6 +15,7 @@ mod noise;
 mod order;
 mod payload;
 mod performer;
+mod pinned_io;
 mod placement;
 mod preemption;
 mod recipe;

@@ -26,7 +26,7 @@ pub use debugging::{Playback, PlaybackError, Recordings};
 pub use disk::{LOG_FOLDER, check_folder, check_format, has_record, is_vacant_folder_of, remove_watermarks};
 use host::Host;
 use life::{Core, Ending, Life};
-pub use memory::Allocator;
+pub use memory::{Allocator, Pages, Pin};
 pub use options::{Error, Listening, Options};
 pub use sessions::WORKER_ENVIRONMENT;
 use upwell_node::{Config, Hook, Node};

@@ -1,5 +1,4 @@
-# Bug S940: open, now and then.
-# Symptom: "some values have changed"
+# Bug S940: fixed.
 # It needs cgroup v1.
 # It takes gigabytes of disk.
 # It takes a minute or so.
@@ -38,6 +37,7 @@ def main():
     flip_bits(image)
     changed = sum(get(ref, 100) != value(number) for number, ref in enumerate(refs))
     print(f"some values have changed: {changed}" if changed else "all are as they were put")
+    print("the damaged node", "runs" if small.is_running() else "has stopped")
     return changed > 0
 
 

@@ -44,12 +44,16 @@ impl Budget {
     }
 
     /// It holds for as long as the process lives.
-    pub fn impose(swap: SwapFile, statm: Statm, limit_bytes: u64, pager: Thread) {
-        let (limit_bytes, unmeasured_bytes, is_swapping) = (limit_bytes.into(), 0.into(), false.into());
-        BUDGET.get_or_init(|| Budget { swap, statm, limit_bytes, unmeasured_bytes, is_swapping, pager }).review(0);
+    pub fn impose(swap: SwapFile, statm: Statm, first_bytes: u64, pager: Thread) {
+        let (limit_bytes, unmeasured_bytes, is_swapping) = (first_bytes.into(), 0.into(), false.into());
+        BUDGET
+            .get_or_init(|| Budget { swap, statm, limit_bytes, unmeasured_bytes, is_swapping, pager })
+            .set(first_bytes);
     }
 
+    /// Half as much again is for pages of the swap file.
     pub fn set(&self, limit_bytes: u64) {
+        self.swap.pages.set_limit(limit_bytes / 2);
         self.limit_bytes.store(limit_bytes, Relaxed);
         self.review(0);
     }
@@ -84,7 +88,7 @@ fn allocate_beyond_budget(layout: Layout, is_zeroed: bool) -> Option<NonNull<u8>
 }
 
 pub fn is_swapped(block: *const u8) -> bool {
-    Budget::get().is_some_and(|budget| budget.swap.addresses().contains(&block.addr()))
+    Budget::get().is_some_and(|budget| budget.swap.pages.addresses().contains(&block.addr()))
 }
 
 pub fn swapped_bytes() -> u64 {
@@ -160,12 +164,13 @@ impl Statm {
         File::open("/proc/self/statm").map(Statm)
     }
 
-    /// What is resident, and belongs to no file.
+    /// What is resident, and belongs to no file, nor to the swap file.
     pub fn own_bytes(&self) -> u64 {
         let mut text = [0; 128];
         let length = self.0.read_at(&mut text, 0).unwrap_or(0);
         let mut words = str::from_utf8(&text[..length]).unwrap_or_default().split_whitespace().skip(1);
         let [resident, shared] = [(); 2].map(|()| words.next().and_then(|it| it.parse::<u64>().ok()).unwrap_or(0));
-        resident.saturating_sub(shared) * rustix::param::page_size() as u64
+        let loaded_bytes = Budget::get().map_or(0, |budget| budget.swap.pages.resident_bytes());
+        (resident.saturating_sub(shared) * rustix::param::page_size() as u64).saturating_sub(loaded_bytes)
     }
 }

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use upwell_link::memory;
 
@@ -35,22 +35,17 @@ pub fn start(file: File, limit_bytes: u64) -> io::Result<()> {
 /// Returns whether the file is large enough to need tending again.
 fn tend(Budget { swap, limit_bytes, pager, .. }: &Budget) -> bool {
     let began = Instant::now();
-    while began.elapsed() < BUSY_GAP / 2 && swap.release_some() {}
+    while began.elapsed() < BUSY_GAP / 2 && (swap.release_some() || swap.pages.evict()) {}
     if swap.has_freed() {
         pager.unpark();
     }
-    // The kernel chooses whom to kill by resident pages, and Slurm whether to, even if they could be dropped.
-    let (used_bytes, mapped_limit_bytes) = (swap.used_bytes(), limit_bytes.load(Relaxed));
-    if mapped_file_bytes() > Some(mapped_limit_bytes) {
-        swap.unmap_pages();
+    let (used_bytes, limit_bytes) = (swap.used_bytes(), limit_bytes.load(Relaxed));
+    if swap.pages.written_bytes.load(Relaxed) > limit_bytes / 2 {
+        swap.pages.written_bytes.store(0, Relaxed);
         // Only a clean page can be dropped, and under cgroup v1 the kernel writes by what the whole machine has free.
         if memory::usage().is_some_and(|usage| 2 * used_bytes > usage.free_bytes()) {
             swap.start_writeback();
         }
     }
-    used_bytes > mapped_limit_bytes
-}
-
-fn mapped_file_bytes() -> Option<u64> {
-    memory::field(&fs::read_to_string("/proc/self/status").ok()?, "RssFile:").map(|kib| kib << 10)
+    used_bytes > limit_bytes / 2
 }

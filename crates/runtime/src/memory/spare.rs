@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
-/// mimalloc takes and gives back whole numbers of these.
-const SLICE_BYTES: usize = 64 << 10;
+use super::pages::PAGE_BYTES as SLICE_BYTES;
+
 const SLICES_PER_WORD: usize = u64::BITS as usize;
 
 pub struct Spare {

@@ -218,16 +218,19 @@ impl AsFd for Socket {
 
 impl Read for &Socket {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let _pin = crate::Pages::pin(bytes.as_ptr(), bytes.len());
         Ok(rustix::io::retry_on_intr(|| net::recv(&self.0, &mut *bytes, RecvFlags::empty()))?.0)
     }
 }
 
 impl Write for &Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let _pin = crate::Pages::pin(bytes.as_ptr(), bytes.len());
         Ok(net::send(&self.0, bytes, SendFlags::NOSIGNAL)?)
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        let _pins = crate::Pages::pin_slices(slices);
         Ok(net::sendmsg(&self.0, slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
     }
 

@@ -146,6 +146,7 @@ impl Consoles {
     /// `is_closed` once nobody is left to write to it.
     pub fn read(&mut self, token: Token, is_closed: bool, inbox: &mut Inbox) {
         let Some(pipe) = self.pipes.get_mut(&token) else { return };
+        let _pin = crate::Pages::pin(self.buffer.as_ptr(), self.buffer.len());
         let count = match rustix::io::retry_on_intr(|| rustix::io::read(&pipe.end, &mut *self.buffer)) {
             Err(Errno::AGAIN) => return,
             count => count.unwrap_or(0),

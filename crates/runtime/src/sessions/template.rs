@@ -213,6 +213,7 @@ impl Running {
     /// If this fails, then either the template's end is about to be reported or it will be asked again.
     fn ask(&self, Variables(key): Variables, workers: usize) {
         for requests in vec![key.to_le_bytes(); workers].chunks(REQUESTS_PER_WRITE) {
+            let _pin = crate::Pages::pin(requests.as_ptr(), size_of_val(requests));
             let _ =
                 rustix::net::send(&self.control, requests.as_flattened(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
         }
