@@ -399,7 +399,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S25](bugs/S25-inputs-fill-the-disk.md): recorded inputs filled the disks, and every node stopped. **Still open, in whole or in part.**
 - [S60](bugs/S60-two-voters-to-forget.md): with two voters gone, the commands that `upwell status` gave did not bring the cluster back.
 - [S420](bugs/S420-backup-and-empty-disk.md): an old backup and an empty disk outvoted the good machine.
-- [S940](bugs/S940-damaged-swap-file.md): damage to a swap file changes answers. **Still open, in whole or in part.**
+- [S940](bugs/S940-damaged-swap-file.md): damage to a swap file changed answers.
 - [S70](bugs/S70-large-input-left-out.md): on a short disk a command's output was not recorded, and one death then killed the actor.
 - [U1](bugs/U1-empty-working-dir.md): after a power cut the files of a `runtime_env` were empty.
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.
