@@ -116,10 +116,19 @@ def use_rays_libraries():
     assert trial.returncode == 0, "this program needs Ray's libraries: see `make test-tools`"
 
 
+def show_cluster():
+    """A failure that is rare must be understood from its one run."""
+    for words in ["list", "actors"], ["list", "tasks", "--limit", "20"], ["stack"]:
+        subprocess.run(["timeout", "5", UPWELL, *words, "--dir", DIR], stderr=subprocess.DEVNULL)
+    for log in sorted(Path(DIR).glob("run/*.log"))[:5]:
+        print(log.name, *log.read_text(errors="replace").splitlines()[-8:], sep="\n  ")
+
+
 def run(main):
     try:
         status = 1 if main() else 0
     except BaseException:
+        show_cluster()
         traceback.print_exc()
         status = 2
     time.sleep(1)  # for the engine's warnings to arrive
