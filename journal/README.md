@@ -370,6 +370,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K862](bugs/K862-thread-before-the-takeover.md): a library's thread could crash a restored worker.
 - [O867](bugs/O867-snapshot-takes-a-low-descriptor.md): a snapshot took a descriptor that a script had just closed.
 - [K864](bugs/K864-restored-process-lost-its-claims.md): a process that was restored from a cut lost its claims.
+- [K930](bugs/K930-appends-wait-for-the-writer.md): a new actor that appended from C never answered.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock pile up on a crowded machine. **Still open, in whole or in part.**
 - [N861](bugs/N861-actor-never-answered.md): a new actor never answered. **Still open, in whole or in part.**
 - [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call. **Still open, in whole or in part.**

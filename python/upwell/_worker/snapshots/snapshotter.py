@@ -580,6 +580,7 @@ class Snapshotter:
     ) -> None:
         """`holdings` keeps all that the image refers to alive meanwhile."""
         self._performer.act_for(NO_STEP)  # So its requests enter no history.
+        Noise.set_ignored(True)  # Nor do they wait for appends, whose cut waits for this image.
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:
             cost_s, is_whole = writing.finish(captured, header, refs, needs, unsynced, is_awaited=is_awaited)
