@@ -31,3 +31,5 @@ from its thirtieth if room was kept for checkpoints.
 **Native reads** by a step's own thread are now [on the tape](../native-files.md), MuJoCo's includes among them (`native_reads_are_replayed.py`). A `pyarrow.dataset` reads in threads of its own, and is not.
 
 **What is too much to keep is now noise,** so a savepoint goes ahead of the next output, however much the task holds. A job that keeps another's file mapped takes cuts, as one with a library's thread does (`mapped_input_changes_under_a_replay.py`).
+
+**A large writable map** now calls for cuts too, with each output and with any store after a wait ([stores to maps](../stores-to-maps.md)).

@@ -49,3 +49,5 @@ A private map that is written back after each save was weighed too. It needs no 
 An actor with threads or coroutines has no protection. Its cuts now hold the map in place, so only the stores since the last are repeated (`async_call_adds_to_a_huge_map.py`).
 
 Its small maps still refuse cuts. Each turn saves such a map, and so waited for a cut: 120 calls with two recoveries took 20 to 38 s and not 8, and their checkpoints fell behind.
+
+**The latest fix.** [Every map is now protected](../stores-to-maps.md), for every thread, and a cut stands in where no tape will do. The tests are `every_strand_stores_once.py` and `every_way_of_storing_is_once.py`.

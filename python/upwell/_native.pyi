@@ -515,14 +515,37 @@ class CoveredChanges:
 
 @final
 class ProtectedMaps:
-    """Large writable maps. What each block holds is recorded at the map's `site`, ahead of the first store to it."""
+    """Writable maps, whose stores wait for a save that has what their blocks held."""
 
     @staticmethod
-    def begin(address: int, size_bytes: int, path: str, offset: int, site: int, has_views: bool) -> None:
-        """If it `has_views`, the blocks that earlier attempts have stored to are shown as those found them."""
+    def watch(path: str | None) -> None:
+        """Each that is made of this file from now on is protected. With no path, none is."""
 
     @staticmethod
-    def show_originals(address: int, size_bytes: int, site: int) -> None:
+    def all() -> list[tuple[int, int, int]]:
+        """Each one's address and size, and the address of its alias, which is always the file's and writable."""
+
+    @staticmethod
+    def release(address: int) -> None: ...
+    @staticmethod
+    def close() -> None:
+        """The next store waits for a new save."""
+
+    @staticmethod
+    def rest() -> None:
+        """The same, at a point to which this thread comes in every attempt. A restored process has then caught up."""
+
+    @staticmethod
+    def begin_copied(address: int, shown: bytes | None, was_completed: bool) -> None:
+        """The step's tape has all that the map held as the stretch began. A replay is `shown` that."""
+
+    @staticmethod
+    def begin_taped(address: int, site: int, has_views: bool, is_enough: bool) -> None:
+        """Each block is recorded at `site` ahead of the first store to it. A cut is taken too, unless that `is_enough`.
+        If it `has_views`, the blocks that earlier attempts have stored to are shown as those found them."""
+
+    @staticmethod
+    def show_originals(address: int, size_bytes: int, offset: int, site: int) -> None:
         """The same in a private writable mapping, which is not protected."""
 
     @staticmethod

@@ -32,3 +32,6 @@ pub use worker::gate::{Gate, Sealed};
 pub use worker::performer::Performer;
 pub use worker::{Inputs, Worker};
 pub use worker::{footprint, last_words, write_lease};
+
+/// It is called as an input is recorded, with the session's lock held.
+pub static ON_INPUT: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();

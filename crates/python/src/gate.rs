@@ -10,6 +10,7 @@ use upwell_interpose::exempt;
 use upwell_protocol::{BlobId, Set};
 use upwell_snapshot::{Declined, Options, Resumed};
 
+use crate::files::protected;
 use crate::host::OrRaise;
 use crate::payload::{self, Source};
 use crate::session::Session;
@@ -44,6 +45,7 @@ pub fn capture<T>(
     resumed: fn(&mut T) -> Option<&mut Resumed>,
 ) -> PyResult<Result<T, Declined>> {
     crate::restored_threads::before_capture();
+    let take = |options: &Options| protected::capture(|| take(options));
     let Some((gate, changes)) = gated else { return Ok(exempt(|| take(&options))) };
     let (py, gate) = (gate.py(), gate.get());
     gate.client().await_blobs(&gate.session.get().host(py)).or_raise()?;

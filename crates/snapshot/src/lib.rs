@@ -38,7 +38,7 @@ pub use cut::watch::Tracking;
 pub use cut::{Cut, Cutter, Delta, Figures};
 pub use error::{Declined, Refused};
 pub use image::{Chain, ImageId, Index, Requirements, Spares};
-pub use pause::incarnation;
+pub use pause::{ON_RESTORE, incarnation};
 pub use process::VALUE_OF_ENGINES_TIMERS;
 pub use restore::{Trial, restore, try_restore};
 pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT, ids as thread_ids};

@@ -1,7 +1,7 @@
 //! The moment at which an image or a cut is taken, and to which a restored process comes back.
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 use std::{ptr, thread};
 
@@ -14,6 +14,8 @@ use crate::{cut, sys, tree};
 const HARMLESS_JUMP_NS: i64 = 2_000_000_000;
 const LATE_RESTS_MS: [u64; 4] = [1, 4, 16, 64];
 
+/// It runs in a restored process before any other thread does, and must not use the heap.
+pub static ON_RESTORE: OnceLock<fn()> = OnceLock::new();
 static RESTORES: AtomicU32 = AtomicU32::new(0);
 
 /// Tells this process from its forks, and from those restored from it, which may happen to have its ID.
@@ -46,6 +48,7 @@ pub fn hold(mut others: Stopped, mut during: impl FnMut(&Moment), on_restore: im
     if let Some(handover) = restored {
         RESTORES.fetch_add(1, SeqCst);
         on_restore();
+        ON_RESTORE.get().inspect(|hook| hook());
         cut::watch::forget();
         jump_ns = sys::monotonic_ns() - paused_ns;
         // SAFETY: this is the restored process, with the memory that it had, and `restore` gave that address.

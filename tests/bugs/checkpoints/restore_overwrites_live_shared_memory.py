@@ -2,6 +2,7 @@
 """An actor has made a segment of shared memory, and another process writes there. The actor's worker dies amid a call,
 and the segment does not. The restore overwrote it. Right: it has that write, and the call's once."""
 
+import contextlib
 from multiprocessing import resource_tracker, shared_memory
 
 from harness import *
@@ -16,8 +17,8 @@ class Owner:
 
     def add(self, stalled=None):
         self.memory.buf[0] += 1
-        with ray.unrecorded():
-            if stalled and not CONTROL and not os.path.lexists(stalled):
+        with ray.unrecorded(), contextlib.suppress(FileExistsError):  # A cut may come between any two calls.
+            if stalled and not CONTROL:
                 os.symlink(os.readlink("/proc/self"), stalled)
                 time.sleep(60)
         return self.memory.name

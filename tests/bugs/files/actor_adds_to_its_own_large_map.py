@@ -1,5 +1,4 @@
-# Bug F941: open, now and then.
-# Symptom: "replies that differ: got [("
+# Bug F941: fixed.
 """A plain actor's constructor makes a map of 48 MB, and each call adds to it. A call whose worker is killed after its
 stores makes them again. Right: each call adds once."""
 

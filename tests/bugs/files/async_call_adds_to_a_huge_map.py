@@ -1,5 +1,4 @@
-# Bug F6: open, now and then.
-# Symptom: "counts: got [1, 3], expected"
+# Bug F6: fixed.
 """An async actor counts in a memory map of 64 MB, and dies in a call that has added one. That is added again. Right: it
 counts each call once."""
 

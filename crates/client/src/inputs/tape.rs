@@ -153,6 +153,7 @@ impl Tape {
 
     /// The entry replaces whatever of the track has not been replayed.
     pub fn record(&mut self, key: Key, write: impl FnOnce(&mut Track)) {
+        crate::ON_INPUT.get().inspect(|hook| hook());
         if self.fresh_bytes > MAX_FRESH_BYTES && key != GAP {
             return self.leave_gap();
         }

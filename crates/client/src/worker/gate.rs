@@ -136,6 +136,16 @@ impl<'a> Gate<'a> {
         }
     }
 
+    /// Whether the job's outputs wait for cuts.
+    pub fn is_armed(self) -> bool {
+        self.0.author.exchange.open().is_ok_and(|state| state.session.is_gated())
+    }
+
+    /// Whether the node has kept one with its last outputs.
+    pub fn is_covered(self) -> bool {
+        self.0.author.exchange.open().is_ok_and(|state| state.session.is_covered())
+    }
+
     pub fn may_cut(self) -> Result<bool, Error> {
         Ok(self.0.author.exchange.open()?.session.may_cut())
     }

@@ -1,6 +1,5 @@
 //! Files that the program has mapped. It reads and writes those with no system call.
 
-use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -9,7 +8,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use upwell_client::Site;
 
-use super::protected::{self, Region};
+use super::protected;
 
 const MAX_NOTED: usize = 64;
 
@@ -26,8 +25,13 @@ pub fn note_unrecorded(path: PathBuf) {
     HAS_UNRECORDED.store(true, SeqCst);
 }
 
-/// Whether one is still mapped.
-pub fn has_unrecorded() -> bool {
+/// Whether a replay would read any map as it is then, and not as it was.
+pub fn has_unrecorded(is_reply: bool) -> bool {
+    // An actor that has a writable one is saved with each reply in any case.
+    (!is_reply && protected::has_uncopied()) || is_any_still_mapped()
+}
+
+fn is_any_still_mapped() -> bool {
     HAS_UNRECORDED.load(SeqCst) && {
         let (table, mut paths) = (std::fs::read("/proc/self/maps").unwrap_or_default(), UNRECORDED.lock());
         paths.retain(|path| memchr::memmem::find(&table, &[path.as_os_str().as_bytes(), b"\n"].concat()).is_some());
@@ -49,30 +53,53 @@ pub struct ProtectedMaps;
 #[pymethods]
 impl ProtectedMaps {
     #[staticmethod]
-    fn begin(
-        address: usize,
-        size_bytes: usize,
-        path: PathBuf,
-        offset: u64,
-        site: u64,
-        has_views: bool,
-    ) -> io::Result<()> {
-        protected::begin(Region { span: address..address + size_bytes, path, offset }, Site(site), has_views)
+    fn watch(path: Option<PathBuf>) {
+        protected::watch(path)
     }
 
     #[staticmethod]
-    fn show_originals(address: usize, size_bytes: usize, site: u64) {
+    fn all() -> Vec<(usize, usize, usize)> {
+        protected::list()
+    }
+
+    #[staticmethod]
+    fn release(address: usize) {
+        protected::release(address)
+    }
+
+    #[staticmethod]
+    fn close() {
+        protected::close()
+    }
+
+    #[staticmethod]
+    fn rest() {
+        protected::rest()
+    }
+
+    #[staticmethod]
+    fn begin_copied(address: usize, shown: Option<&[u8]>, was_completed: bool) {
+        protected::begin_copied(address, shown, was_completed)
+    }
+
+    #[staticmethod]
+    fn begin_taped(address: usize, site: u64, has_views: bool, is_enough: bool) {
+        protected::begin_taped(address, Site(site), has_views, is_enough)
+    }
+
+    #[staticmethod]
+    fn show_originals(address: usize, size_bytes: usize, offset: usize, site: u64) {
         // SAFETY: the caller has just mapped that privately.
-        unsafe { protected::show_originals(address..address + size_bytes, Site(site)) }
+        unsafe { protected::show_originals(address..address + size_bytes, offset, Site(site)) }
     }
 
     #[staticmethod]
-    fn catch_up(is_news: bool) -> io::Result<()> {
+    fn catch_up(is_news: bool) {
         protected::catch_up(is_news)
     }
 
     #[staticmethod]
-    fn end(is_news: bool) -> io::Result<()> {
+    fn end(is_news: bool) {
         protected::end(is_news)
     }
 }

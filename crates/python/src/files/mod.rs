@@ -8,8 +8,6 @@ pub mod cutting;
 #[cfg(target_arch = "x86_64")]
 mod deferred;
 mod displaced;
-#[cfg(target_arch = "x86_64")]
-mod faults;
 mod held;
 pub mod mapped;
 mod mutexes;
@@ -19,8 +17,8 @@ pub mod notes;
 #[cfg(target_arch = "x86_64")]
 mod observer;
 mod opened;
-#[cfg(target_arch = "x86_64")]
-mod protected;
+#[cfg_attr(not(target_arch = "x86_64"), path = "protected/unsupported.rs")]
+pub mod protected;
 #[cfg(target_arch = "x86_64")]
 mod repeats;
 #[cfg(target_arch = "x86_64")]
@@ -52,24 +50,6 @@ mod untaped {
 #[cfg(not(target_arch = "x86_64"))]
 mod deferred {
     pub fn await_all() {}
-}
-#[cfg(not(target_arch = "x86_64"))]
-#[allow(dead_code)]
-mod protected {
-    use std::{io::Result, ops::Range};
-    pub struct Region {
-        pub span: Range<usize>,
-        pub path: super::PathBuf,
-        pub offset: u64,
-    }
-    pub fn begin(_: Region, _: upwell_client::Site, _has_views: bool) -> Result<()> {
-        Ok(())
-    }
-    pub unsafe fn show_originals(_: Range<usize>, _: upwell_client::Site) {}
-    pub use end as catch_up;
-    pub fn end(_is_news: bool) -> Result<()> {
-        Ok(())
-    }
 }
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -281,6 +261,7 @@ impl OwnFiles {
 
     #[staticmethod]
     fn look(mounts: BTreeMap<PathBuf, bool>, temporary: Vec<PathBuf>) -> io::Result<()> {
+        protected::close_for_copy();
         let Job { ledger, disks, tracker, .. } = &mut *job();
         tracker.get_or_insert_default().look(ledger, disks.insert(Disks { mounts, temporary }))
     }

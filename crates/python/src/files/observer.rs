@@ -4,7 +4,7 @@ use upwell_interpose::{Effect, Excuse, Observer, Syscall, Verdict, set_excuse};
 
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::notes::{self, Act};
-use super::{covered, deferred, displaced, held, mapped, native, opened, untaped};
+use super::{covered, deferred, displaced, held, mapped, native, opened, protected, untaped};
 
 pub struct Files;
 
@@ -36,11 +36,13 @@ impl Observer for Files {
         result.map_or(Verdict::Unknown, Verdict::Answer)
     }
 
-    fn wants_result(&self, _call: &Syscall) -> bool {
-        false
+    fn wants_result(&self, call: &Syscall) -> bool {
+        protected::makes_map(call)
     }
 
-    fn after(&self, _call: &Syscall, _result: i64) {}
+    fn after(&self, call: &Syscall, result: i64) {
+        protected::note_map(call, result);
+    }
 }
 
 /// A writable one is saved as it is stored to, and the job's own is in its checkpoints.

@@ -19,8 +19,7 @@ import types
 import weakref
 from typing import Any, NamedTuple, NoReturn
 
-from upwell._native import address_of, digest
-from upwell._process import process
+from upwell._native import ProtectedMaps, address_of, digest
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints import contents, segments
 from upwell._worker.inputs import disks, handles, maps, owned
@@ -220,6 +219,7 @@ _mappings: weakref.WeakKeyDictionary[mmap.mmap, Mapping] = weakref.WeakKeyDictio
 def mapping_of(memory: mmap.mmap) -> Mapping:
     if memory not in _mappings:
         address = address_of(memory)
+        address = next((alias for start, _, alias in ProtectedMaps.all() if start == address), address)
         with io.FileIO("/proc/self/maps") as regions:
             for line in os.fsdecode(regions.readall()).splitlines():
                 span, permissions, offset, device, inode, *path = line.split(maxsplit=5)
@@ -252,8 +252,6 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     mapping = mapping_of(memory)
     if mapping.path is None or (mapping.is_writable and not mapping.is_shared):
         return _copied_map, (pickle.PickleBuffer(memory), memory.tell())
-    if mapping.is_writable and segments.is_segment(mapping.path) and process.actor and not process.actor.background:
-        maps.paths.add(mapping.path)  # So the next call's re-run has a view of it.
     if not mapping.is_writable:
         with io.FileIO(mapping.path) as file:
             return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))
@@ -328,9 +326,9 @@ overwritten: list[str] = []
 
 def _map(mapping: Mapping, size_bytes: int, position: int, fingerprint: bytes | None) -> mmap.mmap:
     assert mapping.path is not None
-    with io.FileIO(path := owned.find(mapping.path), "r+") as file:
+    maps.note_file(path := owned.find(mapping.path))
+    with io.FileIO(path, "r+") as file:
         memory = mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_WRITE, offset=mapping.offset)
-    maps.paths.add(path)
     has_no_view = size_bytes > maps.MAX_BYTES and path not in maps.put_back and not maps.can_protect()
     if has_no_view and (fingerprint is None or fingerprint != _fingerprint(memory)):
         overwritten.append(path)

@@ -18,7 +18,7 @@ from typing import Any
 from upwell._native import memory_file
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import disks, owned
+from upwell._worker.inputs import disks, maps, owned
 
 _FOLDER = os.path.realpath("/dev/shm")
 _TRACKER_WAIT_S = 1
@@ -68,6 +68,7 @@ is_trial = False
 
 def install() -> None:
     when_imported("_posixshmem", _note_creations)
+    when_imported("multiprocessing.shared_memory", _begin_stretches)
     when_imported("multiprocessing.util", _instruct_tracker)
     when_imported("multiprocessing.resource_tracker", _track_only_own)
 
@@ -78,7 +79,9 @@ def _note_creations(module: Any) -> None:
     @functools.wraps(real)
     def shm_open(path: str, flags: int, mode: int = 0o777) -> Any:
         if not flags & os.O_EXCL:
-            return real(_name_of(owned.find(_path_of(path))), flags, mode)
+            descriptor = real(_name_of(file := owned.find(_path_of(path))), flags, mode)
+            maps.note_segment(file, is_afresh=False)
+            return descriptor
         with unrecorded():
             file, job = _path_of(path), owned.job_name()
             if owned.is_marked(file, job) and not owned.has(file) and not disks.is_debugging():  # By a dead attempt.
@@ -86,9 +89,22 @@ def _note_creations(module: Any) -> None:
             descriptor = real(path, flags, mode)
             owned.mark(file, job)
         owned.note(file)
+        maps.note_segment(file, is_afresh=True)
         return descriptor
 
     module.shm_open = shm_open
+
+
+def _begin_stretches(module: Any) -> None:
+    """A file's begins as that is closed, but a segment stays open."""
+    real = module.SharedMemory.__init__
+
+    @functools.wraps(real)
+    def attach(*args: Any, **keywords: Any) -> None:
+        real(*args, **keywords)
+        maps.begin_call()
+
+    module.SharedMemory.__init__ = attach
 
 
 def _instruct_tracker(module: Any) -> None:

@@ -560,9 +560,9 @@ class Handle:
             owned.appended.pop(self._name, None)
         if self.await_file:
             self._open_real()
-        if self._is_readable and self._is_writable and self.path and not self.is_lost:
+        if self._is_readable and self._is_writable and self.path:
             with unrecorded():
-                maps.paths.add(os.path.realpath(self.path))
+                maps.note_file(os.path.realpath(self.path), is_afresh=self.is_lost)
         if not Recorder.is_recording():
             self._go_live(may_create=self._is_writable)
             return self.descriptor

@@ -1,11 +1,14 @@
-"""Files that are written through a memory map. Nothing can see those writes, so a re-run would find its own there.
+"""Files that are written through a memory map. No system call shows those writes, so a re-run would find its own there.
 
-What a map holds is saved when it is made, as an actor's call begins, and after each wait for the engine. A re-run works
-on a *view* of that, at the map's own address. When it comes to something new, the words that it has changed go to the
-file, and the map is the file's again. The file is not simply restored, since others may write to it too.
+Such a map is protected, and its stores wait for a cut (`files/protected`). This module spares a step those cuts while
+its tape will do, and serves the jobs that can have none.
 
-Of a large map only the blocks that are stored to are saved (`files/protected.rs`). It is private to a replay for each
-stretch that the log says was completed.
+A *stretch* begins when a map is made, as an actor's call begins, and after each wait for the engine. What a small map
+holds is then saved. A re-run works on a *view* of that, at the map's own address. When it comes to something new, the
+words that it has changed go to the file. The file is not simply restored, since others may write to it too.
+
+Of a large map only the blocks that are stored to are saved. It is private to a replay for each stretch that the log
+says was completed.
 """
 
 from __future__ import annotations
@@ -13,7 +16,6 @@ from __future__ import annotations
 import ctypes
 import functools
 import io
-import math
 import mmap
 import os
 import pickle
@@ -31,7 +33,7 @@ MAX_BYTES = 8 << 20
 """Of a map. It is copied for every call."""
 MAX_SEARCHED_BYTES = 32 << 20
 """A task's is copied once, and then searched for changes at each wait. So is that of an actor with threads."""
-_COMPLETED, _STRETCH = site_of("maps completed"), site_of("stretch")
+_COMPLETED, _PASSED, _STRETCH = site_of("maps completed"), site_of("maps passed"), site_of("stretch")
 _BLOCK_BYTES = 256 << 10
 _WORD_BYTES = 8
 _FIXED, _UNRESERVED, _SYNCHRONOUSLY = 0x10, 0x4000, 0x4
@@ -43,10 +45,19 @@ paths: set[str] = set()
 put_back: set[str] = set()
 """Those that hold just what the checkpoint had. A replay must write there all over again, so they have no view."""
 
+has_cuts: Callable[[], bool] = bool
+"""Whether the job's outputs go with cuts."""
+
 _views: list[_View] = []
+_segments: set[str] = set()
+"""The paths that are of `shared_memory`."""
+_completed: set[str] = set()
+"""The large maps that an earlier stretch of this call may have read."""
 _private: list[_Region] = []
 _is_incomplete = False
 """The log has yet to be told of this stretch's end, for the sake of a large map."""
+_copies_were_passed: bool | None = None
+"""If this stretch has small maps: whether an earlier attempt came to its end."""
 _saved: dict[tuple[str, int], bytearray] = {}
 """What each map held as the stretch began. Only the pages that have changed since are saved for the next."""
 _call: tuple[int, bool] | None = None
@@ -144,7 +155,21 @@ def _map(address: int, size_bytes: int, file: io.FileIO, offset: int, sharing: i
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
+def note_file(path: str, *, is_afresh: bool = False) -> None:
+    """It may be about to be mapped. If it `is_afresh`, it lacks whatever earlier attempts stored."""
+    paths.add(path)
+    ProtectedMaps.watch(path)
+    if is_afresh:
+        put_back.add(path)
+
+
+def note_segment(path: str, *, is_afresh: bool) -> None:
+    _segments.add(path)
+    note_file(path, is_afresh=is_afresh)
+
+
 def _regions(access: bytes = b" rw-s ") -> list[_Region]:
+    """As the program has made them. The kernel lists a protected one in pieces, but its alias whole."""
     with io.FileIO("/proc/self/maps") as table:
         text = table.readall()
     outside.touch(len(text))
@@ -154,28 +179,40 @@ def _regions(access: bytes = b" rw-s ") -> list[_Region]:
             span, _, offset, _, inode, *path = os.fsdecode(line).split(maxsplit=5)
             start, end = (int(bound, 16) for bound in span.split("-"))
             regions.append(_Region(start, end - start, int(offset, 16), int(inode), "".join(path)))
-    return regions
+    listed, protected = regions, []
+    for address, size_bytes, alias in ProtectedMaps.all():
+        for it in (it for it in listed if 0 <= alias - it.address < it.size_bytes):
+            protected.append(_Region(address, size_bytes, it.offset + alias - it.address, it.inode, it.path))
+        regions = [it for it in regions if not any(0 <= it.address - at < size_bytes for at in (address, alias))]
+    return regions + protected
 
 
-def _mapped(*, are_large: bool = False) -> dict[tuple[str, int], _Region]:
-    """Two views of one file would not show each other's writes, so a file that is mapped twice has none."""
+def _all_mapped() -> list[_Region]:
     regions = [functools.reduce(lambda it, view: view.beneath(it), _views, it) for it in (_regions() if paths else ())]
     regions = [it for it in regions if it.path in paths]
     if paths and not regions and not _private and not _is_any_open():
         paths.clear()
+        _segments.clear()
+        ProtectedMaps.watch(None)
+    return regions
+
+
+def _mapped(*, are_large: bool = False) -> dict[tuple[str, int], _Region]:
+    """A file that is mapped twice counts as large, since two copies would not show each other's writes. So does a
+    task's shared memory, since most tasks use little of that."""
+    regions = _all_mapped()
     limit_bytes = MAX_BYTES if process.actor and not process.actor.background else MAX_SEARCHED_BYTES
-    least, most = (limit_bytes, math.inf) if are_large else (0, limit_bytes)
     names = [it.path for it in regions]
-    return {(it.path, it.offset): it for it in regions if least < it.size_bytes <= most and names.count(it.path) == 1}
 
+    def is_large(region: _Region) -> bool:
+        is_tasks_segment = process.actor is None and region.path in _segments and Noise.has_net()
+        return region.size_bytes > limit_bytes or names.count(region.path) > 1 or is_tasks_segment
 
-def are_replayed_exactly() -> bool:
-    """Whether a re-run would have a view of each."""
-    return can_protect() or all(it.size_bytes <= MAX_SEARCHED_BYTES for it in _regions() if it.path in paths)
+    return {(it.path, it.offset): it for it in regions if is_large(it) == are_large}
 
 
 def can_protect() -> bool:
-    return Noise.has_net() and not (process.actor and process.actor.background)
+    return Noise.has_net() and (has_cuts() or not (process.actor and process.actor.background))
 
 
 def end_protection() -> None:
@@ -200,7 +237,7 @@ def begin_call() -> None:
 
 
 def end_call() -> None:
-    global _call, _is_incomplete
+    global _call, _copies_were_passed, _is_incomplete
     if overlapping.is_in_use:
         overlapping.end_call()
     if _call:
@@ -208,16 +245,24 @@ def end_call() -> None:
         ProtectedMaps.end(is_news=not _call[1])
         _share_again()
         fresh_maps.end_call()
-        _is_incomplete = False
+        _is_incomplete, _copies_were_passed = False, None
         _saved.clear()
+        _completed.clear()
         _call = None
+        if process.actor is None:
+            put_back.clear()
+    elif paths:
+        ProtectedMaps.catch_up(is_news=True) if process.actor is None else ProtectedMaps.rest()
 
 
 def _end_stretch() -> tuple[int, tuple[Any] | None]:
     """Returns the site of the next, and what the maps held as that began, if an earlier attempt came so far."""
-    _complete()
     site = site_of("maps", sorted(_mapped()))
     past = recall(site)
+    ProtectedMaps.end(is_news=not (past or _copies_were_passed or Recorder.is_replaying()))
+    if _copies_were_passed is False:
+        record(_PASSED, None)
+    _complete()
     if not past:
         _end_views(is_news=not Recorder.is_replaying())
     return site, past
@@ -228,7 +273,6 @@ def _complete() -> None:
     _share_again()
     if _is_incomplete:
         _is_incomplete = False
-        ProtectedMaps.end(is_news=not Recorder.is_replaying())
         _sync(_mapped(are_large=True))
         record(_COMPLETED, None)
         outside.save("")
@@ -240,15 +284,22 @@ def _begin_large(large: dict[tuple[str, int], _Region]) -> None:
         return
     stretch = replayed(_STRETCH, unrecorded()(lambda: entropy.real_urandom(8)))
     _is_incomplete = not recall(_COMPLETED)
-    for key, (address, size_bytes, offset, _, path) in large.items():
+    names, firsts = [it.path for it in _all_mapped()], {key[0]: key for key in sorted(large, reverse=True)}
+    for key in firsts.values():
+        address, size_bytes, offset, _, path = large[key]
         site, is_written = site_of(stretch, key), path not in fresh_maps.put_back | put_back
         if _is_incomplete:
-            ProtectedMaps.begin(address, size_bytes, path, offset, site, has_views=is_written)
-        elif is_written:
-            with unrecorded(), io.FileIO(path, "r+") as file:
-                _map(address, size_bytes, file, offset, mmap.MAP_PRIVATE)
-            _private.append(large[key])
-            ProtectedMaps.show_originals(address, size_bytes, site)
+            ProtectedMaps.begin_taped(address, site, has_views=is_written, is_enough=path not in _completed)
+        elif is_written and names.count(path) == 1:
+            _make_private(large[key])
+            ProtectedMaps.show_originals(address, size_bytes, offset, site)
+    _completed.update(firsts)
+
+
+def _make_private(region: _Region) -> None:
+    with unrecorded(), io.FileIO(region.path, "r+") as file:
+        _map(region.address, region.size_bytes, file, region.offset, mmap.MAP_PRIVATE)
+    _private.append(region)
 
 
 def _share_again() -> None:
@@ -261,7 +312,9 @@ def _share_again() -> None:
 
 
 def _begin_stretch(site: int, past: tuple[Any] | None) -> None:
+    global _copies_were_passed
     mapped, large = _mapped(), _mapped(are_large=True)
+    _copies_were_passed = bool(recall(_PASSED)) if mapped else None
     fresh_maps.look({path for path, _ in large})
     _begin_large(large)
     for key in _saved.keys() - (past[0] if past else mapped or _saved).keys():
@@ -269,11 +322,21 @@ def _begin_stretch(site: int, past: tuple[Any] | None) -> None:
     if past:
         for key, entry in past[0].items():
             _load(key, entry)
-        _show_saved(mapped)
+        protected = {address for address, _, _ in ProtectedMaps.all()}
+        _show_saved({key: it for key, it in mapped.items() if it.address not in protected})
     elif mapped:
         _sync(mapped)
-        record(site, {key: _save(key, region) for key, region in mapped.items()})
+        record(site, entries := {key: _save(key, region) for key, region in mapped.items()})
         outside.save("")
+        for key in (key for key, (_, entry) in entries.items() if _is_left_out(entry)):
+            del _saved[key]
+    for key in mapped.keys() & _saved.keys():
+        shown = bytes(_saved[key]) if past and mapped[key].path not in put_back else None
+        ProtectedMaps.begin_copied(mapped[key].address, shown, was_completed=bool(_copies_were_passed))
+
+
+def _is_left_out(entry: bytes | outside.Summary) -> bool:
+    return isinstance(entry, outside.Summary) and not entry.kept
 
 
 def _save(key: tuple[str, int], region: _Region) -> tuple[bool, bytes | outside.Summary]:
@@ -339,8 +402,8 @@ def _is_in_call() -> bool:
 
 def _catch_up() -> None:
     """What comes next may show another process the file."""
-    if _is_incomplete and _is_in_call():
-        ProtectedMaps.catch_up(is_news=not Recorder.is_replaying())
+    if _is_in_call():
+        ProtectedMaps.catch_up(is_news=not (_copies_were_passed or Recorder.is_replaying()))
     if _views and overlapping.is_in_use:
         return overlapping.publish()
     if _views and _is_in_call():
@@ -351,7 +414,7 @@ def _catch_up() -> None:
 
 
 class _Overlapping:
-    """For an actor with threads or coroutines. Each turn of a call or a thread is a stretch, and a replay has one view.
+    """For an actor with threads or coroutines, and no cuts. Each turn is a stretch, and a replay has one view.
 
     What is saved forms one chain, in the order of the turns, from a whole copy after each checkpoint.
     """
@@ -362,6 +425,7 @@ class _Overlapping:
 
     def look(self, point: object = None, *, is_coroutine: bool = False) -> None:
         """`point` tells a thread's turns apart, since one may have been taken before there was a map."""
+        ProtectedMaps.close() if point and not is_coroutine else ProtectedMaps.rest()
         run, strand = thread.run, here.strand
         is_own_code = strand and strand.is_background and (is_coroutine or not strand.loop)
         is_background = bool(is_own_code and Recorder.is_recording())
@@ -377,6 +441,8 @@ class _Overlapping:
                 self._look_again(*past[0])
             elif (is_background or not (run and run.finished)) and not (point and self._is_scripted()):
                 self._look_now(site)
+            elif not (_views or _private or point):
+                self._spare_files()
         finally:
             if strand:
                 strand.is_pinned = was_pinned
@@ -391,17 +457,27 @@ class _Overlapping:
                 _load(key, entry)
             _show_saved(_mapped())
 
+    def _spare_files(self) -> None:
+        """This call's stores were left to cuts, none of which could be restored. They are in the files already."""
+        regions = [it for it in _all_mapped() if it.path not in put_back]
+        for region in regions:
+            if [it.path for it in regions].count(region.path) == 1:
+                _make_private(region)
+            if process.actor:
+                process.actor.warn("maps", f"is being replayed, and reads its map of {region.path} as that is now.")
+
     def _look_now(self, site: int) -> None:
         """While a strand is in the middle of its code, a replay could not tell which of its writes had been made."""
         _end_views(is_news=True)
-        if not (mapped := _mapped()):
+        _share_again()
+        if can_protect() or not (mapped := _mapped()):
             return _saved.clear()
         if not Recorder.branch() and any(it.size_bytes > Recorder.room_bytes() for it in _unsaved(mapped)):
             return None  # A thread of no step has no room for a whole copy.
         entries, previous = {}, self._link
         if not any(it.preempted_at for it in list(self._turns().strands.values())):
             entries = {key: _save(key, region) for key, region in mapped.items()}
-            if any(isinstance(it, outside.Summary) and not it.kept for _, it in entries.values()):
+            if any(_is_left_out(it) for _, it in entries.values()):
                 _saved.clear()  # The chain begins again.
             self._link = site_of(entropy.real_urandom(8))
         record(site, (previous, self._link, entries))
@@ -415,17 +491,19 @@ class _Overlapping:
 
     def end_call(self) -> None:
         self.publish()
-        if thread.run and not thread.run.finished:
+        if thread.run and not thread.run.finished and not can_protect():
             _sync(_mapped())
 
     def end_turn(self) -> None:
-        if _views and not _call and not self._is_scripted():
+        if (_views or _private) and not _call and not self._is_scripted():
             _end_views(is_news=True)
+            _share_again()
 
     def end_views(self) -> None:
         """Ahead of a checkpoint, which may cut off the chain."""
         if self.is_in_use:
             _end_views(is_news=True)
+            _share_again()
             _saved.clear()
 
     def _is_scripted(self) -> bool:
@@ -444,7 +522,7 @@ overlapping = _Overlapping()
 def _intercept() -> None:
     def showing(request: Callable[..., Any], *args: Any, **keywords: Any) -> Any:
         _catch_up()
-        if not _views and _is_in_call():
+        if not _views and _is_in_call() and not Noise.has_net():
             _sync(_mapped())
         return request(*args, **keywords)
 

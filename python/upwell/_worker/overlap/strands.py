@@ -12,7 +12,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from upwell._native import Recorder, Tape
+from upwell._native import ProtectedMaps, Recorder, Tape
 from upwell._worker.overlap import own_loops
 from upwell._worker.overlap.origins import users_frames
 from upwell._worker.overlap.positions import Trap
@@ -201,6 +201,7 @@ class Strand:
 
     def _come_to(self, point: Point, request: FrameType | bool, *, may_yield: bool) -> None:
         self.is_pinned, self.request = True, request
+        ProtectedMaps.rest()
         if self.debt:
             self.pay_debt()
         if self.part.turns or self.turns.holder is not self or self.must_yield:

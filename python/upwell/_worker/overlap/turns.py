@@ -15,7 +15,7 @@ import time
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from upwell._native import Performer, Recorder, SessionLost
+from upwell._native import CoveredChanges, Performer, Recorder, SessionLost
 from upwell._process import process
 from upwell._worker import unwinding
 from upwell._worker.inputs import maps
@@ -306,7 +306,8 @@ class Turns:
                         is_new_turn = holder and holder.point == self._taken_point
                         since = clock.reading_at(self._taken_at) if is_new_turn else awake
                     since = min(since - stopped_s + (stopped_s := process.stopped_s), awake)
-                    if self.is_restoring or (self._is_frozen and not holder):
+                    is_in_store = maps.paths and holder and holder.ident in CoveredChanges.threads()
+                    if self.is_restoring or (self._is_frozen and not holder) or is_in_store:
                         since = awake
                     elif self.script.turns or (holder and (holder.part.turns or holder.is_finished)):
                         self._watch_replay(holder, awake - since)

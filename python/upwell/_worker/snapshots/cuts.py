@@ -112,6 +112,7 @@ class Cuts:
         self._credit_bytes, self._credited_at = float(_CREDIT_BYTES), time.monotonic()
         self._alarm = _thread.allocate_lock()
         """Released to end a rest."""
+        maps.has_cuts = self.cover_outputs
 
     def begin(self, *, is_needed: bool = False) -> None:
         """From now on the outputs of this process's job wait for cuts, if it may have any. Unless that `is_needed`,
@@ -271,8 +272,6 @@ class Cuts:
             raise _Replaying("it is being replayed")
         if "numexpr" in sys.modules:
             raise _LeftToHistory("numexpr would take a restored process for a fork")
-        if maps.overlapping.is_in_use and self._held.prefers_replay():
-            raise _LeftToHistory("each of its turns would wait for one, for the sake of a map")
         self._is_reserve = self._prefers_replay(changes)
         subject = (
             f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"

@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 from upwell._native import CoveredChanges, Noise, OwnFiles, open_descriptors
 from upwell._worker.checkpoints import segments
 from upwell._worker.inputs import disks, handles, maps, owned
-from upwell._worker.snapshots import locked_files
+from upwell._worker.snapshots import locked_files, open_files
 from upwell._worker.snapshots.locked_files import Identity, Lock
 
 _WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ \S+ \d+ +(.*)$", re.MULTILINE)
@@ -129,16 +129,17 @@ class HeldFiles:
         return {it.path for it in written if it.path.startswith(stems)} - tables
 
     def prefers_replay(self) -> bool:
-        """What is stored to a map after the cut would be stored again, where a replay has a view or a copy."""
+        """What native code stores to its own map after the cut would be stored again, where a replay has a copy."""
         if not self._stored or all(handles.find(it.descriptor) for it in self._files if it.path in self._stored):
             return False
-        return not self._stored <= maps.paths or maps.are_replayed_exactly()
+        return not self._stored <= maps.paths
 
     def options(self) -> dict[str, Any]:
         """For the capture."""
         logs = {it.path for it in self._files if owned.is_log(it.flags)}
         locked = [it.descriptor for it in self._files if it.locks]
-        return {"updated_files": sorted(self._updated | logs), "locked_fds": locked}
+        removed = open_files.inodes_of_removed_maps()
+        return {"updated_files": sorted(self._updated | logs), "locked_fds": locked, "removed_files": removed}
 
     def secure(self) -> None:
         """Once it has been taken. Other threads have run between the listing and the pause."""

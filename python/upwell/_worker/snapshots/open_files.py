@@ -17,6 +17,7 @@ import stat
 from typing import NamedTuple
 
 from upwell import _script_files
+from upwell._native import ProtectedMaps
 from upwell._process import process, thread
 from upwell._recording import unrecorded
 from upwell._worker.inputs import disks, handles, maps, native_reads, owned
@@ -24,6 +25,7 @@ from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, Identity, is_database
 
 _IN_MEMORY = "/memfd:"
+_REMOVED = b" (deleted)"
 _STAND_IN = b"/memfd:shared-stand-in"
 """What a restore makes of a removed file."""
 _MAX_REMOVED_BYTES = 1 << 30
@@ -52,13 +54,24 @@ def unheld() -> str | None:
     return next((path for path in paths if path not in locked), None)
 
 
+def _regions() -> list[tuple[bytes, bytes, bytes, bytes]]:
+    with io.FileIO("/proc/self/maps") as table:
+        regions = _WRITABLE_MAP.findall(table.readall())
+    aliases = {alias for _, _, alias in ProtectedMaps.all()}
+    _mapped_files.intersection_update(file for _, _, file, _ in regions)
+    _mapped_files.update(file for start, _, file, name in regions if int(start, 16) in aliases or _STAND_IN in name)
+    return regions
+
+
+def inodes_of_removed_maps() -> list[int]:
+    regions = _regions() if maps.paths or _mapped_files or ProtectedMaps.all() else ()
+    return [int(file.split()[1]) for _, _, file, name in regions if file in _mapped_files and name.endswith(_REMOVED)]
+
+
 def _writable_maps() -> dict[str, int]:
     """Python's, each with its size."""
     found: dict[str, int] = {}
-    with io.FileIO("/proc/self/maps") as table:
-        regions = _WRITABLE_MAP.findall(table.readall())
-    _mapped_files.intersection_update(file for _, _, file, _ in regions)
-    for start, end, file, name in regions:
+    for start, end, file, name in _regions():
         if ((path := os.fsdecode(name)) in maps.paths or file in _mapped_files) and os.path.exists(path):
             maps.paths.add(path)
             _mapped_files.add(file)
@@ -69,9 +82,12 @@ def _writable_maps() -> dict[str, int]:
 def _removed_maps(files: list[_File], doomed: list[str]) -> tuple[list[_File], list[_File]]:
     """The descriptors of those that have no path, or will have none once the `doomed` have gone. First come those that
     are reached by one map alone, and so may as well be private memory."""
-    with io.FileIO("/proc/self/maps") as table:
-        regions = _WRITABLE_MAP.findall(table.readall())
-    names = [os.fsdecode(name) for _, _, file, name in regions if file in _mapped_files or _STAND_IN in name]
+    gone = {
+        int(start, 16) for start, _, _, name in _regions() if name.endswith(_REMOVED) or os.fsdecode(name) in doomed
+    }
+    for address in (address for address, _, alias in ProtectedMaps.all() if alias in gone):
+        ProtectedMaps.release(address)
+    names = [os.fsdecode(name) for _, _, file, name in _regions() if file in _mapped_files]
     paths = [it.path for it in files]
     removed = [it for it in files if it.path in names and it.status.st_nlink == (it.path in doomed)]
     alone = [it for it in removed if names.count(it.path) == paths.count(it.path) == 1]

@@ -20,7 +20,7 @@ from upwell import _native, _recording
 from upwell._native import Capturer, CoveredChanges, Noise, OwnFiles, Performer, Recorder, SessionLost
 from upwell._process import process, thread
 from upwell._recording import excused, unrecorded
-from upwell._worker import leftovers
+from upwell._worker import leftovers, noise
 from upwell._worker.checkpoints import contents, own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import (
@@ -596,6 +596,7 @@ class Snapshotter:
             self.cuts.carry_on()
 
     def _decline(self, subject: str, run: Run | None, reason: Exception) -> None:
+        noise.trace(f"No snapshot: {reason}")
         self._pace.note_failure()
         Noise.forget_images()
         actor = process.actor

@@ -1,0 +1,407 @@
+//! Stores to writable maps, which no system call shows: see `journal/stores-to-maps.md`.
+//!
+//! Such a map is *closed*, which is to say read-only, whenever its process has learned anything that is not saved. The next
+//! store faults, and waits for a save that has what its blocks hold: a cut, or else the step's tape. Only then are those
+//! blocks opened. So a recovery makes again every store that the lost attempt may have made, and does so in [`views`].
+
+mod blocks;
+mod calls;
+mod faults;
+mod spans;
+mod views;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard, Once, PoisonError};
+use std::time::{Duration, Instant};
+use std::{mem, ptr, thread};
+
+use libc::pthread_t;
+use upwell_client::Site;
+use upwell_files::entries::{Entry, Outcome};
+use upwell_snapshot::Declined;
+
+use self::blocks::{Identity, MappedFile, Originals};
+pub use self::calls::{makes_map, note_map};
+use super::cutting::{self, Outcome::Taken};
+use super::held;
+use super::tape::{Tape, fill};
+
+const TICK: Duration = Duration::from_millis(20);
+/// Blocks stay open for so long after a cut, or for so many times as long as that took.
+const LEAST_OPENING: Duration = Duration::from_millis(250);
+const OPENING_RATIO: u32 = 4;
+/// A restored process has made the lost attempt's stores once it has run so many times as long as that could.
+const PATIENCE_RATIO: u32 = 8;
+
+#[derive(Default)]
+struct State {
+    /// Those whose maps are to be protected.
+    watched: BTreeSet<PathBuf>,
+    files: BTreeMap<Identity, MappedFile>,
+    /// The threads that have stored since the blocks were last closed, or are about to.
+    storing: Vec<pthread_t>,
+    /// Those that stand in a store until it has been saved.
+    waiting: Vec<pthread_t>,
+    /// In a restored process: those that have yet to get as far as the lost attempt may have.
+    behind: Vec<pthread_t>,
+    has_restored_views: bool,
+    /// The job's own files have been read for a checkpoint, and whether a block has been opened since.
+    has_opened_since_copy: Option<bool>,
+    opening: Duration,
+    open_for: Duration,
+    is_ticking: bool,
+}
+
+static STATE: Mutex<Option<State>> = Mutex::new(None);
+static IS_OPEN: AtomicBool = AtomicBool::new(false);
+/// It is held from a store's fault until its blocks are open.
+static TURN: Mutex<()> = Mutex::new(());
+/// The state, for as long as a capture holds its lock.
+static CAPTURED: AtomicPtr<State> = AtomicPtr::new(ptr::null_mut());
+
+/// Its holder waits for no other thread, and never uses the session.
+fn with_state<T>(work: impl FnOnce(&mut State) -> T) -> T {
+    work(lock(&STATE).get_or_insert_default())
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn this_thread() -> pthread_t {
+    // SAFETY: it only reads the thread's pointer.
+    unsafe { libc::pthread_self() }
+}
+
+impl State {
+    fn file_at(&mut self, address: usize) -> Option<&mut MappedFile> {
+        self.files.values_mut().find(|it| it.places_of(address..address + 1).next().is_some())
+    }
+
+    fn close(&mut self) {
+        if IS_OPEN.swap(false, SeqCst) {
+            self.files.values().for_each(MappedFile::close);
+            self.storing.retain(|it| self.waiting.contains(it));
+        }
+    }
+
+    fn open(&mut self) {
+        IS_OPEN.store(true, SeqCst);
+        self.files.values_mut().for_each(MappedFile::open);
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.files.values().any(|it| it.pages_in_doubt().next().is_some())
+    }
+
+    fn end_restored_views(&mut self) {
+        self.files.values_mut().for_each(|it| it.end_views(true));
+        (self.has_restored_views, self.behind) = (false, Vec::new());
+    }
+}
+
+/// From now on each writable map of this file is protected. With no path, no new map is.
+pub fn watch(path: Option<PathBuf>) {
+    static ONCE: Once = Once::new();
+    if !upwell_interpose::is_up() || crate::inputs::session().is_none() || spans::is_in_fork() {
+        return;
+    }
+    let Some(path) = path else { return with_state(|state| state.watched.clear()) };
+    ONCE.call_once(|| {
+        faults::catch();
+        spans::lift_in_forks();
+        upwell_client::ON_INPUT.get_or_init(|| close);
+        upwell_snapshot::ON_RESTORE.get_or_init(|| show_views);
+        upwell_interpose::set_memory_watcher(Some(calls::go_ahead_of));
+    });
+    with_state(|state| state.watched.insert(path));
+}
+
+/// Each map's address and size, and the address of a twin mapping that is always the file's and always writable.
+pub fn list() -> Vec<(usize, usize, usize)> {
+    let list = |state: &mut State| {
+        state.files.values().flat_map(|it| &it.maps).map(|it| (it.span.start, it.span.len(), it.alias)).collect()
+    };
+    if spans::has_any() { with_state(list) } else { Vec::new() }
+}
+
+/// Ends the protection of the map that is there.
+pub fn release(address: usize) {
+    calls::remove_maps(address..address + 1);
+}
+
+/// Whether a replay would read any of them as it is then, and not as it was.
+pub fn has_uncopied() -> bool {
+    spans::has_any() && with_state(|state| state.files.values().any(|it| !matches!(it.originals, Originals::Copied(_))))
+}
+
+/// The next store may rest on something that is not saved.
+pub fn close() {
+    if IS_OPEN.load(SeqCst) {
+        with_state(State::close);
+    }
+}
+
+/// The job's own files are about to be read for a checkpoint, which must find the maps as those are.
+pub fn close_for_copy() {
+    if spans::has_any() {
+        with_state(|state| {
+            state.close();
+            state.files.values_mut().for_each(|it| it.publish(true));
+            state.has_opened_since_copy = Some(false);
+        });
+    }
+}
+
+/// Lets the calling thread store there. Returns false if none of it is in a map.
+fn admit(wanted: Range<usize>) -> bool {
+    if !spans::overlaps(&wanted) {
+        return false;
+    }
+    let me = this_thread();
+    let is_ready = |state: &mut State| IS_OPEN.load(SeqCst) && state.files.values().all(|it| it.has_runs_for(&wanted));
+    if with_state(|state| is_ready(state) || (state.waiting.push(me), state.storing.push(me), false).2) {
+        return true;
+    }
+    let _covering = held::Covering::begin();
+    let _turn = TURN.try_lock().unwrap_or_else(|_| cutting::without_interpreter(|| lock(&TURN)));
+    if !with_state(is_ready) {
+        save_and_open(&wanted);
+    }
+    with_state(|state| state.waiting.retain(|it| *it != me));
+    true
+}
+
+fn save_and_open(wanted: &Range<usize>) {
+    let has_cuts = cutting::gate().is_some_and(|it| it.is_armed());
+    let added: Vec<_> = with_state(|state| {
+        state.close();
+        let files = state.files.values_mut().filter(|it| it.places_of(wanted.clone()).next().is_some());
+        files.map(|file| (file.originals, file.add_runs(wanted, has_cuts))).collect()
+    });
+    let is_taped = |(originals, runs): &(Originals, Vec<_>)| match *originals {
+        Originals::Copied(_) => true,
+        Originals::Taped { tape, site, is_enough } => runs.iter().all(|it| record(tape, site, it)) && is_enough,
+        Originals::Unsaved => false,
+    };
+    let needs_cut = added.iter().filter(|it| !is_taped(it)).count() > 0;
+    let tapes = || added.iter().filter_map(|(originals, _)| originals.tape());
+    let began = Instant::now();
+    let is_past = !needs_cut && added.iter().all(|it| it.1.is_empty()) && tapes().all(Tape::is_replaying);
+    let is_cut = !is_past && (has_cuts || needs_cut) && cutting::is_possible() && {
+        tapes().for_each(|tape| _ = tape.as_branch(tape.branch.id, || tape.save_by_next_change()));
+        needs_cut.then(held::note_changes);
+        let outcome = cutting::without_interpreter(cutting::take);
+        held::await_locks();
+        matches!(outcome, Taken)
+    };
+    if !is_cut && !is_past {
+        tapes().for_each(|tape| _ = tape.as_branch(tape.branch.id, || tape.save()));
+    }
+    let starts_ticking = with_state(|state| {
+        state.open();
+        state.has_opened_since_copy = state.has_opened_since_copy.map(|_| true);
+        state.open_for = Duration::ZERO;
+        if !state.has_restored_views {
+            state.opening = began.elapsed().min(LEAST_OPENING) * OPENING_RATIO;
+        }
+        (is_cut || state.has_restored_views) && !mem::replace(&mut state.is_ticking, true)
+    });
+    if starts_ticking && thread::Builder::new().name("upwell-maps".into()).spawn(tick).is_err() {
+        with_state(|state| state.is_ticking = false);
+    }
+}
+
+/// Puts a run's bytes on the tape, given its place in the file and its span. False if the step has no room for them.
+fn record(tape: Tape, site: Site, (place, span): &(usize, Range<usize>)) -> bool {
+    let mut bytes = super::calls::copy_from(span.start, span.len());
+    let request = (libc::SYS_mmap, [*place, bytes.len(), 0].map(|it| it as u64));
+    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
+    let record = || {
+        let output = tape.output_of(bytes, true)?;
+        tape.record(site, &Entry::Done(request, Outcome { output, ..Outcome::default() }));
+        Some(())
+    };
+    tape.as_branch(tape.branch.id, record).flatten().is_some()
+}
+
+/// What earlier attempts found in the runs that they stored to, each with its place in the file.
+fn recall(tape: Tape, site: Site) -> Vec<(usize, Vec<u8>)> {
+    let fetch = |entry| {
+        let Entry::Done((_, [place, length, _]), outcome) = entry else { return None };
+        let mut bytes = tape.fetch(&outcome.output)?;
+        bytes.resize(length as usize, 0);
+        Some((place as usize, bytes))
+    };
+    std::iter::from_fn(|| tape.recall(site)).filter_map(fetch).collect()
+}
+
+/// Bounds what a cut leaves in doubt, and has another follow the last store. Ticks are counted, so that a pause of the
+/// whole process uses up nothing.
+fn tick() {
+    upwell_interpose::adopt_thread();
+    // SAFETY: all ones is a valid set. The program's signals are for its own threads.
+    unsafe {
+        libc::pthread_sigmask(
+            libc::SIG_BLOCK,
+            &mem::transmute::<[u64; 16], libc::sigset_t>([u64::MAX; 16]),
+            ptr::null_mut(),
+        )
+    };
+    let (mut in_doubt, mut in_doubt_for) = (0, Duration::ZERO);
+    let mut look = |state: &mut State| {
+        let opening = state.opening.max(LEAST_OPENING);
+        state.open_for += TICK;
+        if state.has_restored_views {
+            let pages = state.files.values().flat_map(MappedFile::pages_in_doubt).count();
+            let is_stalled = pages == mem::replace(&mut in_doubt, pages);
+            in_doubt_for = if is_stalled { in_doubt_for + TICK * state.waiting.is_empty().into() } else { TICK };
+            if pages == 0 || in_doubt_for > opening * PATIENCE_RATIO {
+                state.end_restored_views();
+            }
+        } else if state.open_for > opening {
+            in_doubt = 0;
+            state.close();
+        }
+        state.is_ticking = IS_OPEN.load(SeqCst) || state.has_restored_views || !state.waiting.is_empty();
+        state.is_ticking
+    };
+    while (thread::sleep(TICK), with_state(&mut look)).1 {}
+    _ = cutting::gate().map(|gate| gate.wish_for_cut());
+}
+
+/// Has `take` capture the process, with a twin of each run that may be stored to before the next capture.
+pub fn capture<T>(take: impl FnOnce() -> Result<T, Declined>) -> Result<T, Declined> {
+    if !spans::has_any() {
+        return take();
+    }
+    with_state(|state| {
+        if state.has_opened_since_copy.take() == Some(true) {
+            return Err(Declined::Failed("a thread was storing to one of its files".into()));
+        }
+        let was_open = IS_OPEN.load(SeqCst);
+        for file in state.files.values_mut() {
+            was_open.then(|| file.close());
+            file.publish(true);
+            file.keep_twins(!state.storing.is_empty());
+        }
+        state.behind.reserve(state.storing.len());
+        CAPTURED.store(state, SeqCst);
+        let outcome = take();
+        CAPTURED.store(ptr::null_mut(), SeqCst);
+        was_open.then(|| state.open());
+        outcome
+    })
+}
+
+/// In a restored process, before any other thread runs. It must not allocate.
+fn show_views() {
+    // SAFETY: this very thread holds the state's lock, further up its stack, and makes no use of it until this returns.
+    if let Some(state) = unsafe { CAPTURED.load(SeqCst).as_mut() }.filter(|it| !it.storing.is_empty()) {
+        state.files.values_mut().for_each(MappedFile::show_twins);
+        state.behind.extend(&state.storing);
+        state.has_restored_views = true;
+    }
+}
+
+/// The calling thread has come to a point at which every attempt closes the blocks.
+pub fn rest() {
+    if !spans::has_any() {
+        return;
+    }
+    let me = this_thread();
+    let has_caught_up = with_state(|state| {
+        state.files.values_mut().for_each(|it| it.unpin(me));
+        state.close();
+        state.behind.retain(|it| *it != me);
+        state.files.values_mut().filter(|_| state.has_restored_views).for_each(|it| it.publish(true));
+        state.has_restored_views && state.behind.is_empty()
+    });
+    if has_caught_up {
+        await_other_threads();
+        with_state(State::end_restored_views);
+    }
+}
+
+/// What is still in doubt is most likely another process's. But a thread may have stored beside the one that faulted.
+fn await_other_threads() {
+    let _covering = held::Covering::begin();
+    for _ in (0..LEAST_OPENING.div_duration_f32(TICK) as u32).take_while(|_| with_state(|it| it.is_in_doubt())) {
+        cutting::without_interpreter(|| thread::sleep(TICK));
+    }
+}
+
+/// The step's tape has a copy of the whole map. A replay is `shown` that, and may know that the stretch `was_completed`.
+pub fn begin_copied(address: usize, shown: Option<&[u8]>, was_completed: bool) {
+    let Some(tape) = Tape::of_this_thread().filter(|_| spans::has_any()) else { return };
+    with_state(|state| {
+        let file = state.file_at(address)?;
+        file.originals = Originals::Copied(tape);
+        let (shown, place) = (shown?, file.places_of(address..address + 1).next()?.1.start);
+        file.forget_runs();
+        file.add_past(place, shown, true);
+        was_completed.then(|| file.do_without_steps());
+        Some(())
+    });
+}
+
+/// For a stretch that no attempt has completed. Unless it `has_views`, the file lacks what earlier attempts stored.
+/// The tape `is_enough` if no earlier stretch would be replayed with this one's stores in the file.
+pub fn begin_taped(address: usize, site: Site, has_views: bool, is_enough: bool) {
+    let Some(tape) = Tape::of_this_thread().filter(|_| spans::has_any()) else { return };
+    let past = recall(tape, site);
+    if past.is_empty() && cutting::gate().is_some_and(|it| it.is_covered()) {
+        return;
+    }
+    with_state(|state| {
+        state.close();
+        let file = state.file_at(address)?;
+        file.forget_runs();
+        file.originals = Originals::Taped { tape, site, is_enough };
+        past.into_iter().for_each(|(place, bytes)| file.add_past(place, &bytes, has_views));
+        Some(())
+    });
+}
+
+/// For a stretch that was completed. The span begins at that `offset` in its file.
+///
+/// # Safety
+/// The span must be a private writable mapping.
+pub unsafe fn show_originals(span: Range<usize>, offset: usize, site: Site) {
+    let past = Tape::of_this_thread().map(|tape| recall(tape, site)).unwrap_or_default();
+    for (place, bytes) in past.iter().rev().filter(|(at, it)| offset <= *at && at + it.len() <= offset + span.len()) {
+        // SAFETY: the caller's promise.
+        unsafe { fill(span.start + place - offset, bytes) };
+    }
+}
+
+/// Ahead of what may show another process the files. Unless what the step has stored `is_news`, they have it already.
+pub fn catch_up(is_news: bool) {
+    if !spans::has_any() {
+        return;
+    }
+    with_state(|state| state.behind.clear());
+    rest();
+    let is_durable = cutting::gate().is_some();
+    with_state(|state| {
+        for file in state.files.values_mut() {
+            if is_news {
+                file.end_views(true)
+            } else {
+                file.publish(false)
+            }
+            is_durable.then(|| file.sync());
+        }
+    });
+}
+
+/// A stretch is over.
+pub fn end(is_news: bool) {
+    catch_up(is_news);
+    if spans::has_any() {
+        with_state(|state| state.files.values_mut().for_each(|it| it.originals = Originals::Unsaved));
+    }
+}

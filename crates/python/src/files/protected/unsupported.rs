@@ -1,0 +1,27 @@
+//! No other processor has the net, so no map is protected there.
+
+use std::{ops::Range, path::PathBuf};
+
+use upwell_client::Site;
+
+pub use self::{close as close_for_copy, close as rest, end as catch_up};
+
+pub fn watch(_: Option<PathBuf>) {}
+pub fn release(_: usize) {}
+pub fn close() {}
+pub fn begin_copied(_: usize, _shown: Option<&[u8]>, _was_completed: bool) {}
+pub fn begin_taped(_: usize, _: Site, _has_views: bool, _is_enough: bool) {}
+pub unsafe fn show_originals(_: Range<usize>, _: usize, _: Site) {}
+pub fn end(_is_news: bool) {}
+
+pub fn list() -> Vec<(usize, usize, usize)> {
+    Vec::new()
+}
+
+pub fn has_uncopied() -> bool {
+    false
+}
+
+pub fn capture<T>(take: impl FnOnce() -> T) -> T {
+    take()
+}
