@@ -42,7 +42,7 @@ Two jobs with interleaved `int32` counters in one map each made 120 steps, and o
 | A generator | 13, 13 | 13, 16 | Both |
 | A task | 3, 3 | 3, 3 | Both |
 
-A coroutine that goes on 500 times beside a map of 30 MB, and stores nothing, was over a hundred times slower than with no map. It is now as fast.
+A coroutine that goes on 500 times beside a map of 30 MB, and stores nothing, was over a hundred times slower than with no map. In seven runs it was then 1 to 27 times slower.
 
 ## Wrong guesses
 
