@@ -27,11 +27,10 @@ CORES := $(shell nproc)
 # Three builds run at once.
 test check: export CARGO_BUILD_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
-# Each line has the machine to itself: first what computes, then what mostly waits, then what is timed.
+# What only computes runs side by side. Each stage with real nodes has the machine to itself.
 test:
 	$(SIDE_BY_SIDE) test-tools lint test-rust site test-wheel
-	$(SIDE_BY_SIDE) test-together test-deployment
-	$(MAKE) --no-print-directory --keep-going test-alone chaos test-pythons
+	$(MAKE) --no-print-directory --keep-going test-together test-deployment test-alone chaos test-pythons
 
 # The linters and the quick tests. It needs no root.
 QUICK_TESTS := $(patsubst %,tests/test_%.py,actors cancel errors generators objects placement_groups replay retries tasks) \
@@ -87,7 +86,7 @@ first-release: .venv/build-tools
 	tests/released/build-wheel $(PYO3_PYTHON)
 
 # One queue for all that may share the machine: tests/conftest.py orders it.
-TEST_PROCESSES ?= $(shell echo $$(( ($(CORES) * 7 + 7) / 8 )))
+TEST_PROCESSES ?= $(shell echo $$(( ($(CORES) * 3 + 3) / 4 )))
 test-together: test-tools
 	$(PYTEST) --numprocesses $(TEST_PROCESSES) --durations 10 -m "not alone"
 
