@@ -1,5 +1,6 @@
 """What several test modules share. Workers import it too, so it does without pytest."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -133,6 +134,12 @@ def attempt(path):
 
 
 def _count(path):
+    """The file appears with its first mark in it, since tests kill the process as soon as they see it."""
+    with open(os.open(os.path.dirname(path), os.O_TMPFILE | os.O_WRONLY), "wb", buffering=0) as first:
+        first.write(b".")
+        with contextlib.suppress(FileExistsError):
+            os.link(f"/proc/self/fd/{first.fileno()}", path, src_dir_fd=0)  # Only `linkat` follows the link.
+            return 1
     with open(path, "a") as tally:
         tally.write(".")
         return tally.tell()

@@ -304,7 +304,7 @@ def test_a_threaded_actor_whose_replay_comes_out_differently_dies_and_says_so(tm
     @remote(max_concurrency=2, checkpoint="pickle")
     class Racer:
         def __init__(self):
-            self.barrier = threading.Barrier(2)
+            self.barrier, self.unpicklable = threading.Barrier(2), (_ for _ in ())
 
         def race(self):
             self.barrier.wait()

@@ -234,7 +234,7 @@ REASONS = {
     "signal": (lambda _: os.kill(os.getppid(), signal.SIGWINCH), {}),
     "bare output": (lambda _: os.write(1, b"once\n"), {}),
     "thread": (lambda _: threading.Thread(target=time.sleep, args=(PATIENCE_S,), daemon=True).start(), {}),
-    "child": (lambda _: subprocess.Popen(["sleep", "10"]), {}),
+    "child": (lambda _: subprocess.Popen(["sleep", "600"]), {}),
     "lock": (hold_a_lock, {}),
     "server": (lambda _: socket.create_server(("127.0.0.1", 0)), {}),
     "conversation": (talk, {}),

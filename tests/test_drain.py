@@ -64,7 +64,7 @@ def test_a_drain_moves_actors_finishes_tasks_and_runs_nothing_twice(own_cluster,
 
     assert (get(task), get(tally.add.remote()), get(result).sum()) == (victim["id"], 21, 1 << 17)
     assert [len((tmp_path / name).read_text()) for name in ("calls", "runs", "large")] == [21, 1, 1]
-    assert all(len(shard["backups"]) == 2 for shard in own_cluster.status()["shards"])
+    assert all(len(shard["backups"]) == 2 for shard in own_cluster.settled_status()["shards"])
 
 
 @pytest.mark.parametrize("copies", [1, 3])

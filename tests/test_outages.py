@@ -24,7 +24,7 @@ def cluster(own_cluster):
 
 
 def copies_of(cluster, home):
-    shard = next(shard for shard in cluster.status()["shards"] if shard["home"] == home)
+    shard = next(shard for shard in cluster.settled_status()["shards"] if shard["home"] == home)
     return [cluster.node(holder) for holder in (shard["primary"], *shard["backups"])]
 
 

@@ -14,6 +14,8 @@ from upwell.exceptions import ObjectLostError, SessionLost, ShardQuarantinedErro
 
 NODES = 4
 
+pytestmark = pytest.mark.timeout(120, func_only=True)  # The first may have to build its node.
+
 
 @pytest.fixture(scope="module")
 def planted_node():

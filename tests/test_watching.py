@@ -123,7 +123,7 @@ def test_a_log_that_grows_is_rotated(own_cluster):
     own_cluster.up(1, 1)
     upwell.init(own_cluster.address)
     # A worker's own output goes to its driver, but its parent's goes where the node's does.
-    upwell.get(upwell.remote(lambda: os.system(f"head -c 20M /dev/zero >> /proc/{os.getppid()}/fd/1")).remote())
+    upwell.get(upwell.remote(lambda: os.system(f"truncate --size +20M /proc/{os.getppid()}/fd/1")).remote())
     log = Path(own_cluster.nodes()[0]["log"])
     until(lambda: log.stat().st_size < 1 << 20)
     assert log.with_suffix(".log.1").stat().st_size == 16 << 20

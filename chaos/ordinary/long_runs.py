@@ -48,7 +48,8 @@ def outlast(trial: Trial, loop, monitor, *faults: Fault):
         if ray.wait([loop], timeout=0)[0]:
             trial.get(loop)
 
-    advance(STEPS_BEFORE_FAULTS)
+    for _ in range(STEPS_BEFORE_FAULTS // STEPS_BETWEEN_FAULTS):
+        advance(STEPS_BETWEEN_FAULTS)
     for fault in faults:
         print(trial.cluster.command("list", "actors" if fault.victim[0].isupper() else "tasks"))
         trial.strike(fault)

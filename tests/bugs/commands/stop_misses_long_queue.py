@@ -14,7 +14,8 @@ JOB = """
 
     @ray.remote
     def plan():
-        return [work.remote() for _ in range(20_000)]
+        with ray.batch():
+            return [work.remote() for _ in range(20_000)]
 
     refs = ray.get(plan.remote())
     os.mkdir("queued")
