@@ -2,6 +2,7 @@
 
 import collections
 import os
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -28,6 +29,18 @@ def pytest_collection_modifyitems(config, items):
             seconds[groups[item]] += USUAL_TEST_S
             item.add_marker(pytest.mark.xdist_group(groups[item]))
     items.sort(key=lambda item: (-seconds[groups[item]], groups[item]))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item, call):
+    """A failure that is rare must be understood from its one run, so its report says what the cluster was doing."""
+    report = yield
+    clusters = [it for it in item.funcargs.values() if isinstance(it, LocalCluster)]
+    if report.failed and call.when == "call" and clusters:
+        for words in ["list", "actors"], ["list", "tasks", "--limit", 20], ["stack"]:
+            done = subprocess.run(["timeout", "5", *clusters[0].command_line(*words)], capture_output=True, text=True)
+            report.sections.append((f"upwell {words[0]}", done.stdout))
+    return report
 
 
 @pytest.fixture(scope="session", autouse=True)
