@@ -208,6 +208,9 @@ impl Desk<'_> {
                 );
             }
             Op::AwaitRoom { below } => {
+                if self.is_replaying(asker) {
+                    self.throttle.release(id.session);
+                }
                 let held = self.throttle.handle_request_for_room(id.session);
                 if let Some((_, after)) = held {
                     cx.chronicle.totals.held_back += 1;
@@ -426,9 +429,7 @@ impl Desk<'_> {
             && !matches!(spec.demand(), Some(Demand { placement: Placement::Node { soft: false, .. }, .. }));
         self.push_back_if_overloaded(cx, asker, &spec);
         self.reads.handle_submission(cx, self.ledger, asker.id.session, &spec);
-        if callee.is_none()
-            && self.executor.attempt(asker.id.session, asker.reader.task).is_some_and(|attempt| attempt.replaying)
-        {
+        if callee.is_none() && self.is_replaying(asker) {
             self.executor.redone.insert(asker.id.session, proposed);
         }
         if matches!(spec.kind, Kind::Lookup(_)) {
@@ -451,14 +452,21 @@ impl Desk<'_> {
         }
     }
 
+    fn is_replaying(&mut self, Asker { id, reader, .. }: Asker) -> bool {
+        self.executor.attempt(id.session, reader.task).is_some_and(|attempt| attempt.replaying)
+    }
+
+    /// A replay adds no work.
     fn push_back_if_overloaded(&mut self, cx: &mut Context, asker: Asker, spec: &Spec) {
-        if !self.throttle.handle_submission(cx.now, self.ledger.tables().unfinished(), asker.id.session, spec) {
+        let session = asker.id.session;
+        if self.is_replaying(asker)
+            || !self.throttle.handle_submission(cx.now, self.ledger.tables().unfinished(), session, spec)
+        {
             return;
         }
-        let session = asker.id.session;
         let is_actor = self.executor.actor_on(session).is_some();
         let attempt = self.executor.attempt(session, asker.reader.task);
-        let is_exempt = attempt.is_some_and(|it| it.replaying || (!is_actor && cx.now - it.started_at < YOUNG_TASK));
+        let is_exempt = attempt.is_some_and(|it| !is_actor && cx.now - it.started_at < YOUNG_TASK);
         if is_exempt {
             return;
         }

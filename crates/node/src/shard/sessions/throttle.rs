@@ -81,6 +81,11 @@ impl Throttle {
         self.asking.insert(session, true).is_none()
     }
 
+    /// For a worker that may have been held for an earlier task's sake.
+    pub fn release(&mut self, session: SessionId) {
+        self.asking.remove(&session);
+    }
+
     /// A session asks for room. If it is being held back, returns the backlog that it must see the shard fall below, and
     /// after how many submissions it is to ask again.
     pub fn handle_request_for_room(&mut self, session: SessionId) -> Option<(u64, u32)> {
