@@ -1238,6 +1238,29 @@ def test_a_replay_is_told_the_same_of_an_open_file_and_of_its_locks(testbed, fol
     assert once(testbed, work) == (1, True)
 
 
+def test_an_actor_that_only_appends_is_not_checkpointed_with_each_reply(testbed, folder):
+    @upwell.remote(checkpoint="pickle")
+    class Tracer:
+        def __init__(self):
+            self.saves = 0
+
+        def __upwell_save__(self):
+            self.saves += 1
+            return self.saves
+
+        def __upwell_restore__(self, saves):
+            self.saves = saves
+
+        def trace(self):
+            with open(folder / "trace", "a") as file:
+                file.write("x")
+            return self.saves
+
+    tracer, calls = Tracer.remote(), 60
+    assert max(upwell.get(tracer.trace.remote()) for _ in range(calls)) < calls / 2
+    assert (folder / "trace").read_text() == "x" * calls
+
+
 def read_natively(descriptor, size_bytes, offset):
     count = os.preadv(descriptor, [data := bytearray(size_bytes)], offset)
     return data[:count]

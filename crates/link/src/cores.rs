@@ -3,7 +3,7 @@
 
 use std::cell::Cell;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use rustix::process::Pid;
@@ -30,7 +30,12 @@ fn open_for_life(path: &str) -> Option<File> {
 }
 
 fn read(file: &File, line: &mut [u8]) -> Option<usize> {
-    let (length, (bytes, reads)) = (file.read_at(line, 0).ok()?, READS.get());
+    read_at(file, line, 0)
+}
+
+/// It counts among the thread's [`own_reads`], or it would pass for a native library's.
+pub(crate) fn read_at(file: impl AsFd, line: &mut [u8], offset: u64) -> Option<usize> {
+    let (length, (bytes, reads)) = (rustix::io::pread(file, line, offset).ok()?, READS.get());
     READS.set((bytes + length as u64, reads + 1));
     Some(length)
 }

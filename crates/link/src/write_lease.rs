@@ -28,6 +28,6 @@ pub fn publish(memory: BorrowedFd, until_us: u64) {
 /// None if nobody has published one there.
 pub fn read(memory: BorrowedFd) -> Option<u64> {
     let mut words = [[0; 8]; 2];
-    rustix::io::pread(memory, words.as_flattened_mut(), place_in(memory)?).ok()?;
+    crate::cores::read_at(memory, words.as_flattened_mut(), place_in(memory)?)?;
     (words[0] == TAG).then(|| u64::from_ne_bytes(words[1]))
 }
