@@ -464,6 +464,37 @@ class FileEntry:
         """Of a symbolic link."""
 
 @final
+class ChildChanges:
+    """What the job's descendants do to files. Each change waits for a cut."""
+
+    @staticmethod
+    def install(launch: list[str]) -> None:
+        """For the template. The command is one that calls `supervise`."""
+
+    @staticmethod
+    def supervise() -> None: ...
+    @staticmethod
+    def settle_in() -> None:
+        """A restored process has its files again, so its children may go on changing them."""
+
+    @staticmethod
+    def are_caught() -> bool: ...
+    @staticmethod
+    def has_any() -> bool: ...
+    @staticmethod
+    def expect_displacement() -> None:
+        """The job's children from now on will follow its files, if those are displaced."""
+
+    @staticmethod
+    def name_command(command: int | None) -> None:
+        """What this thread starts from now on belongs to that, even under `unrecorded`."""
+
+    @staticmethod
+    def take_touched(command: int | None) -> list[tuple[str, bool, int | None]]:
+        """Each path that it has changed, whether it made that, and how much it has appended if that is all. With no
+        command, it is what any child has done since that was last asked."""
+
+@final
 class CoveredChanges:
     """Changes to files that no tape has, and that each wait for a cut."""
 

@@ -13,6 +13,7 @@ pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
 pub(crate) static OUTPUT_GATE: OnceLock<fn(&Syscall, Output)> = OnceLock::new();
 pub(crate) static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
 pub(crate) static LEASE: OnceLock<fn() -> bool> = OnceLock::new();
+pub(crate) static CHILDREN: OnceLock<&dyn Children> = OnceLock::new();
 pub(crate) static REWRITER: OnceLock<Rewriter> = OnceLock::new();
 static MEMORY_WATCHER: OnceLock<MemoryWatcher> = OnceLock::new();
 static WATCHES_MEMORY: AtomicBool = AtomicBool::new(false);
@@ -70,6 +71,25 @@ pub struct Interpreter {
 /// From now on the handlers that libraries set wait until their threads could pass the output gate.
 pub fn set_interpreter(interpreter: Interpreter) {
     INTERPRETER.get_or_init(|| interpreter);
+}
+
+/// Is told of the processes that this one starts.
+pub trait Children: Sync {
+    /// Ahead of each. This one may allocate.
+    fn prepare(&self, is_claimed: bool);
+
+    /// Whether the one that this thread is starting is to call `begin`.
+    fn wants(&self, is_claimed: bool) -> bool;
+
+    /// The first thing that it does. It may share its parent's memory, and have a small stack.
+    fn begin(&self);
+
+    /// Of a child that may have been restored since it had this ID.
+    fn present_id(&self, known: i32) -> i32;
+}
+
+pub fn set_children(children: &'static dyn Children) {
+    CHILDREN.get_or_init(|| children);
 }
 
 /// May change the arguments of a call that does not wait. A path that it points one to must lie in the buffer.

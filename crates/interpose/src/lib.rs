@@ -20,8 +20,8 @@ mod report;
 use std::ffi::c_long;
 
 pub use self::hooks::{
-    Interpreter, Observer, Reading, Rewriter, Verdict, set_clock_recorder, set_interpreter, set_lease,
-    set_memory_watcher, set_observer, set_output_gate, set_rewriter,
+    Children, Interpreter, Observer, Reading, Rewriter, Verdict, set_children, set_clock_recorder, set_interpreter,
+    set_lease, set_memory_watcher, set_observer, set_output_gate, set_rewriter,
 };
 pub use self::platform::{
     POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, disarm, exempt, has_postponed_signals,

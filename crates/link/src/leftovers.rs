@@ -85,6 +85,16 @@ pub fn release_as(command: u64, name: u64) {
     replace_marks(getpid(), Spared::Command(command), NAME_TAG | name >> 2);
 }
 
+pub(crate) fn release_self() {
+    set_limit(getpid(), libc::RLIM_INFINITY);
+}
+
+/// Kills this thread's process if it is a leftover of a worker that has ended. Returns whether it was.
+pub(crate) fn end_if_left_by(worker: Pid, thread: Pid) -> bool {
+    let is_left = Mark::of(thread).is_some_and(|mark| mark.worker() == Some(worker)) && !is_janitor(thread);
+    is_left && rustix::process::kill_process(thread, Signal::KILL).is_ok()
+}
+
 /// Kills all that has been released under this name, and waits for it.
 pub fn end_named(name: u64) {
     let is_named = |pid| limit_of(pid).is_some_and(|limit| limit.rlim_cur == NAME_TAG | name >> 2);
@@ -135,7 +145,7 @@ fn children_of(pid: Pid) -> impl Iterator<Item = Pid> {
     lists.flat_map(|list| list.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)).collect::<Vec<_>>())
 }
 
-fn parent_of(pid: Pid) -> Option<Pid> {
+pub(crate) fn parent_of(pid: Pid) -> Option<Pid> {
     Pid::from_raw(stat_of(pid).split_whitespace().nth(1)?.parse().ok()?)
 }
 

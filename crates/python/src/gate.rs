@@ -46,6 +46,12 @@ pub fn capture<T>(
 ) -> PyResult<Result<T, Declined>> {
     crate::restored_threads::before_capture();
     let take = |options: &Options| protected::capture(|| take(options));
+    let take = |options: &Options| {
+        let mut outcome = take(options);
+        let link = outcome.as_mut().ok().and_then(resumed).and_then(|it| it.supervisor.take());
+        link.inspect(crate::files::children::come_back);
+        outcome
+    };
     let Some((gate, changes)) = gated else { return Ok(exempt(|| take(&options))) };
     let (py, gate) = (gate.py(), gate.get());
     gate.client().await_blobs(&gate.session.get().host(py)).or_raise()?;

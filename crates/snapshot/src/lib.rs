@@ -38,8 +38,11 @@ pub use cut::watch::Tracking;
 pub use cut::{Cut, Cutter, Delta, Figures};
 pub use error::{Declined, Refused};
 pub use image::{Chain, ImageId, Index, Requirements, Spares};
-pub use pause::{ON_RESTORE, incarnation};
+pub use pause::{ON_RESTORE, incarnation, take_turn};
 pub use process::VALUE_OF_ENGINES_TIMERS;
 pub use restore::{Trial, restore, try_restore};
 pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT, ids as thread_ids};
-pub use tree::{ids, release_children};
+pub use tree::{
+    ids, mark_change, release_children,
+    supervisor::{SUPERVISOR, Supervisor},
+};

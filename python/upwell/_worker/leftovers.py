@@ -18,7 +18,7 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
-from upwell._native import Leftovers
+from upwell._native import ChildChanges, Leftovers
 from upwell._process import process
 from upwell._recording import site_of, unrecorded
 from upwell._worker.checkpoints import segments
@@ -120,7 +120,7 @@ class _Snapshots:
             # A script's would go on writing to the streams of the worker that restored them, and not to its output.
             may_carry_children = not process.is_script and Leftovers.is_tree_whole(self._starts_when_whole != _starts)
             self._starts_when_whole = _starts if may_carry_children else -1
-            may_carry_children &= not pools.may_be_changing_outside()
+            may_carry_children &= ChildChanges.are_caught() or not pools.may_be_changing_outside()
             if may_carry_children:
                 commands.note_snapshot()
                 processes.note_snapshot()
@@ -130,6 +130,7 @@ class _Snapshots:
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
+        ChildChanges.settle_in()
         for number, reference in list(_running.items()) if is_restored else ():
             if popen := reference():
                 Leftovers.mark_restored(popen.pid, number)

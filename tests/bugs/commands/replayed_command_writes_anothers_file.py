@@ -1,5 +1,4 @@
-# Bug F570: open.
-# Symptom: "expected ['1', '2', '3']"
+# Bug F570: fixed.
 """A task has a command add its machine's name to that machine's list. The machine dies. The replay runs the command
 again, since all that it had changed is lost, and so adds to another machine's list. Right: those are as they were."""
 

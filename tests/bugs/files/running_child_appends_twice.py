@@ -1,5 +1,4 @@
-# Bug F11: open.
-# Symptom: "lines: got ['begun', 'begun'], expected"
+# Bug F11: fixed.
 """A task starts a child, which adds a line to a table and then works on. The task's node dies, and the child with it.
 The new child adds the line again. Right: the table has it once."""
 

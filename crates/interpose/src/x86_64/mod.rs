@@ -1,5 +1,6 @@
 //! The net for x86-64 with glibc.
 
+mod children;
 mod clocks;
 mod deadlines;
 mod descriptors;
@@ -61,6 +62,8 @@ pub fn prepare(interpreter: usize, installed: &[&[u8]]) -> io::Result<()> {
     paths::set_folders(installed);
     // SAFETY: the child's handler makes only system calls.
     unsafe { libc::pthread_atfork(Some(outputs::before_fork), None, Some(leave_in_child)) };
+    // SAFETY: it is called before `fork` takes any lock.
+    unsafe { libc::pthread_atfork(Some(children::prepare), None, None) };
     IS_PREPARED.store(true, SeqCst);
     clocks::divert()
 }

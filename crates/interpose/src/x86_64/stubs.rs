@@ -74,6 +74,7 @@ global_asm!(
     ".pushsection .text.upwell_stubs, \"ax\"",
     ".globl upwell_call, upwell_after_call, upwell_return, upwell_start_thread, upwell_start_process",
     ".hidden upwell_call, upwell_after_call, upwell_return, upwell_start_thread, upwell_start_process",
+    ".globl upwell_start_child; .hidden upwell_start_child",
     ".type upwell_call, @function",
     "upwell_call:",
     "  .cfi_startproc; .cfi_def_cfa rsp, 0; .cfi_register rip, rcx",
@@ -116,6 +117,15 @@ global_asm!(
     ".endm",
     "upwell_sites upwell_start_thread, .Lupwell_after_thread",
     "upwell_sites upwell_start_process, .Lupwell_go_on",
+    "upwell_sites upwell_start_child, .Lupwell_after_child",
+    ".Lupwell_after_child:",
+    "  test rax, rax; jnz .Lupwell_go_on",
+    "  lea rsp, [rsp - {red_zone}]; push rcx; push rdi; push rsi; push rdx; push r10; push r8; push r9",
+    "  push rbp; mov rbp, rsp; sub rsp, 512; and rsp, -16; fxsave64 [rsp]",
+    "  call {begin_child}",
+    "  fxrstor64 [rsp]; leave",
+    "  pop r9; pop r8; pop r10; pop rdx; pop rsi; pop rdi; pop rcx; lea rsp, [rsp + {red_zone}]",
+    "  xor eax, eax; jmp rcx",
     // Dispatch is not inherited, so a new thread turns it on before its first instruction.
     ".Lupwell_after_thread:",
     "  test rax, rax; jnz .Lupwell_go_on",
@@ -145,6 +155,7 @@ global_asm!(
     is_noted = sym IS_NOTED,
     has_escaped = sym HAS_ESCAPED,
     running_threads = sym RUNNING_THREADS,
+    begin_child = sym super::children::begin,
     gadget = sym GADGET,
     sites = sym SITES,
     exempt = sym EXEMPT,
@@ -163,6 +174,7 @@ unsafe extern "C" {
     static upwell_return: u8;
     static upwell_start_thread: u8;
     static upwell_start_process: u8;
+    static upwell_start_child: u8;
 }
 
 pub fn for_call() -> usize {
@@ -178,8 +190,9 @@ pub fn for_new_thread(next: usize) -> Option<usize> {
     Some((&raw const upwell_start_thread).addr() + offset_of_site(next)?)
 }
 
-pub fn for_new_process(next: usize) -> Option<usize> {
-    Some((&raw const upwell_start_process).addr() + offset_of_site(next)?)
+pub fn for_new_process(next: usize, calls_engine: bool) -> Option<usize> {
+    let stubs = if calls_engine { &raw const upwell_start_child } else { &raw const upwell_start_process };
+    Some(stubs.addr() + offset_of_site(next)?)
 }
 
 fn offset_of_site(next: usize) -> Option<usize> {

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use super::libraries::Library;
 use super::sys::read_words;
 use super::thread::Thread;
-use super::{descriptors, libraries, stubs};
+use super::{children, descriptors, libraries, stubs};
 use crate::Syscall;
 use crate::report::{self, HAS_ESCAPED, RUNNING_THREADS, THREAD_ESCAPED, THREAD_RAN};
 
@@ -62,7 +62,10 @@ impl Start {
         if self.has(libc::CLONE_VM) && !self.has(libc::CLONE_VFORK) {
             escape(stack);
         }
-        stubs::for_new_process(call.caller)
+        if self.has(libc::CLONE_VFORK) {
+            children::prepare(); // For glibc's `fork` that has been done already.
+        }
+        stubs::for_new_process(call.caller, !self.has(libc::CLONE_FILES) && children::is_wanted(call))
     }
 
     /// One of glibc's, which has its own address twice.

@@ -7,7 +7,7 @@ use libc::{REG_R8, REG_R9, REG_R10, REG_R11, REG_RAX, REG_RCX, REG_RDI, REG_RDX,
 use super::stubs::{self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, POLLS, SET_DISPATCH, SYSCALL, WAKE};
 use super::thread::Thread;
 use super::threads::{self, Start};
-use super::{deadlines, descriptors, interruptions, lease, outputs, side_stack, signals, table};
+use super::{children, deadlines, descriptors, interruptions, lease, outputs, side_stack, signals, table};
 use crate::hooks::{OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
@@ -99,7 +99,7 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
         threads::handle_rest(thread, stack);
         duties |= WAKE;
     }
-    if deadlines::corrected(call, thread).is_some() || deadlines::countdown(call).is_some() {
+    if deadlines::corrected(call, thread).is_some() || deadlines::countdown(call).is_some() || children::is_wait(call) {
         duties |= CORRECT;
     }
     Outcome::Stub(stubs::for_call(), duties | interruptions::stamp(call.number, call.arguments))
@@ -195,10 +195,14 @@ fn correct(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
 /// The call has returned to its stub.
 fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
     if frame.duties & CORRECT != 0 {
+        let was_changed = frame.replaced[0].is_some();
         for (argument, value) in std::mem::take(&mut frame.replaced).into_iter().enumerate() {
             let register = &mut context.uc_mcontext.gregs[ARGUMENTS[argument] as usize];
             *register = value.unwrap_or(*register);
             call.arguments[argument] = *register as usize;
+        }
+        if children::is_wait(&call) {
+            children::finish_wait(&call, was_changed, frame, &mut context.uc_mcontext.gregs);
         }
     }
     if frame.duties & POLLS != 0 {

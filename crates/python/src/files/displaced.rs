@@ -52,8 +52,13 @@ pub fn add(path: &Path, job: u64) -> Option<()> {
 
 /// None if the path leads where it says.
 pub fn find(path: PathBuf) -> Option<PathBuf> {
-    let (place, paths) = (super::place_of(&path)?, paths());
+    find_if(&path, |hidden| hidden.symlink_metadata().is_ok())
+}
+
+/// The same, for a caller who decides whether the hidden name still holds.
+pub fn find_if(path: &Path, holds: impl FnOnce(&Path) -> bool) -> Option<PathBuf> {
+    let (place, paths) = (super::place_of(path)?, paths());
     let (top, hidden) = place.ancestors().find_map(|top| paths.all.get_key_value(top))?;
-    hidden.symlink_metadata().ok()?;
+    holds(hidden).then_some(())?;
     Some(hidden.iter().chain(place.strip_prefix(top).ok()?).collect())
 }

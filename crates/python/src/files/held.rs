@@ -71,6 +71,11 @@ pub fn restores() -> u64 {
     RESTORES.load(SeqCst)
 }
 
+/// Or whether this process has been restored from one, and has yet to have its files.
+pub fn is_cut_under_way() -> bool {
+    CUT_BY.load(SeqCst) != 0
+}
+
 pub fn is_unsettled() -> bool {
     let taker = CUT_BY.load(SeqCst);
     taker != 0 && taker != this_process()

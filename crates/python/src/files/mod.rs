@@ -2,6 +2,9 @@
 
 #[cfg(target_arch = "x86_64")]
 mod calls;
+mod child_changes;
+#[cfg_attr(not(target_arch = "x86_64"), path = "children/unsupported.rs")]
+pub mod children;
 #[cfg(target_arch = "x86_64")]
 mod covered;
 pub mod cutting;
@@ -64,6 +67,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_files::{Disks, Ledger, Tracker, changes};
 
+pub use self::child_changes::ChildChanges;
 pub use self::held::{CoveredChanges, cover_draw};
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
@@ -214,6 +218,7 @@ impl OwnFiles {
 
     #[staticmethod]
     fn end_task() {
+        children::end_task();
         notes::take();
         native::end_task();
         cutting::end_task();
@@ -262,6 +267,7 @@ impl OwnFiles {
     #[staticmethod]
     fn look(mounts: BTreeMap<PathBuf, bool>, temporary: Vec<PathBuf>) -> io::Result<()> {
         protected::close_for_copy();
+        children::note_copy();
         let Job { ledger, disks, tracker, .. } = &mut *job();
         tracker.get_or_insert_default().look(ledger, disks.insert(Disks { mounts, temporary }))
     }

@@ -85,7 +85,16 @@ fn is_kept(number: usize) -> bool {
     kept_among(number as u32, number as u32).next().is_some()
 }
 
+/// In order. The link to the children's supervisor may have been opened since the others were listed.
 fn kept_among(first: u32, last: u32) -> impl Iterator<Item = RawFd> {
+    let link = (SCRIPT_PID.load(SeqCst) != 0).then(|| upwell_snapshot::SUPERVISOR.get()?.descriptor()).flatten();
+    let link = link.filter(|it| (first..=last).contains(&it.cast_unsigned()));
+    let middle = link.unwrap_or(RawFd::MAX);
+    let below = listed_among(first, last).filter(move |it| *it < middle);
+    below.chain(link).chain(listed_among(first, last).filter(move |it| *it > middle))
+}
+
+fn listed_among(first: u32, last: u32) -> impl Iterator<Item = RawFd> {
     let listed = KEPT.iter().map(|it| (it.number.load(SeqCst), it)).take_while(|(number, _)| *number != 0);
     listed.filter(move |(number, _)| (first..=last).contains(&number.cast_unsigned())).filter_map(|(number, kept)| {
         let is_same = || identity_of(number) == Some(kept.identity.each_ref().map(|it| it.load(SeqCst)));

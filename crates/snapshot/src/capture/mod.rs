@@ -106,6 +106,8 @@ pub enum Captured {
 pub struct Resumed {
     pub note: Vec<u8>,
     pub descriptors: Vec<OwnedFd>,
+    /// As [`Supervisor::start`](crate::Supervisor::start) gave it.
+    pub supervisor: Option<OwnedFd>,
     /// Of each delta of the chain, in order.
     pub attachments: Vec<Vec<u8>>,
 }

@@ -9,12 +9,13 @@ use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, fstatfs, stat, tell
 use rustix::io::{FdFlags, fcntl_getfd, ioctl_fionread};
 
 use super::channels;
+use super::listings::Listing;
 use super::sockets::Socket;
 use super::{Descriptor, Target};
 use crate::cut::watch;
 use crate::image::FileCatalog;
 use crate::sys::{self, borrow, field, hex_field};
-use crate::tree::{Held, Tree, ids};
+use crate::tree::{Held, Tree, ids, supervisor};
 use crate::{Declined, Options};
 
 const STATELESS_DEVICES: &[&str] = &["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
@@ -52,6 +53,7 @@ enum Kind {
     Segment,
     Process(i32),
     Path,
+    Listing,
     /// With the inode of its other end, which for a pipe is its own.
     Channel {
         peer: u64,
@@ -92,7 +94,7 @@ impl<'a> Inventory<'a> {
             return Err(Declined::Gpu(gpu.path.display().to_string()));
         }
         entries.sort_by_key(|entry| (!options.inherit_descriptors.contains(&entry.number), entry.number));
-        let watches: Vec<_> = ids::watches().chain(watch::descriptor()).collect();
+        let watches: Vec<_> = ids::watches().chain(watch::descriptor()).chain(supervisor::descriptor()).collect();
         // These lead somewhere that nothing shows yet.
         let is_in_transit = |entry: &Entry| {
             entry.is_socket()
@@ -196,7 +198,8 @@ impl<'a> Inventory<'a> {
             }
             (entry.status, entry.flags) = (status, fcntl_getfl(descriptor)?);
             entry.closes_on_exec = fcntl_getfd(descriptor)?.contains(FdFlags::CLOEXEC);
-            entry.offset = if matches!(entry.kind, Kind::File | Kind::Segment) { tell(descriptor)? } else { 0 };
+            entry.offset =
+                if matches!(entry.kind, Kind::File | Kind::Segment | Kind::Listing) { tell(descriptor)? } else { 0 };
             let length = match entry.kind {
                 Kind::Channel { connection: Some(_), .. } if channels::has_unsent(entry.number) => {
                     return Err(rustix::io::Errno::AGAIN.into());
@@ -241,13 +244,18 @@ impl<'a> Inventory<'a> {
                     Target::File { file: files.add_updated(&entry.path), offset: entry.offset }
                 }
                 Kind::File => {
-                    let written = entry.flags.contains(OFlags::WRONLY).then_some(entry.status.st_size as u64);
+                    let written =
+                        entry.flags.intersects(OFlags::WRONLY | OFlags::RDWR).then_some(entry.status.st_size as u64);
                     Target::File { file: files.add_open(&entry.path, entry.number, written)?, offset: entry.offset }
                 }
                 Kind::Process(id) => Target::Process(id),
                 Kind::Segment => {
                     let file = files.add_segment(entry.status.st_dev, entry.status.st_ino, &entry.path)?;
                     Target::File { file: file.expect("it is one of the tree's"), offset: entry.offset }
+                }
+                Kind::Listing => {
+                    paths.push(entry.path.clone());
+                    Target::Listing(Listing::at(&entry.path, entry.offset)?)
                 }
                 Kind::Path => {
                     paths.push(entry.path.clone());
@@ -301,17 +309,22 @@ impl Entry<'_> {
             return Ok(kind);
         }
         let is_the_kernels = || fstatfs(borrow(self.number)).is_ok_and(|it| KERNEL_FILESYSTEMS.contains(&it.f_type));
-        let has_stray_lock = || !options.locked_descriptors.contains(&self.number) && self.info().contains("\nlock:");
+        // Each change that such a member makes has a cut ahead of it, and it takes its locks again.
+        let is_supervised = self.lenders.is_some() && supervisor::descriptor().is_some();
+        let has_stray_lock =
+            || !is_supervised && !options.locked_descriptors.contains(&self.number) && self.info().contains("\nlock:");
         match FileType::from_raw_mode(self.status.st_mode) {
             FileType::CharacterDevice if is_stateless => Ok(Kind::Path),
             FileType::Directory if !self.is_at_its_path() => Err("has no path to be opened by"),
             FileType::RegularFile | FileType::Directory if is_the_kernels() => Err("describes this machine"),
             FileType::RegularFile | FileType::Directory if has_stray_lock() => Err("holds a lock"),
-            FileType::RegularFile if self.flags.contains(OFlags::RDWR) && !self.is_updated => {
+            FileType::RegularFile if self.flags.contains(OFlags::RDWR) && !self.is_updated && !is_supervised => {
                 Err("is open for both reading and writing, so a restored process could read its own future")
             }
             FileType::RegularFile if !self.flags.contains(OFlags::PATH) => Ok(Kind::File),
-            FileType::Directory if tell(borrow(self.number)).unwrap_or(0) != 0 => Err("is being listed"),
+            FileType::Directory if tell(borrow(self.number)).unwrap_or(0) != 0 => {
+                self.lenders.map(|_| Kind::Listing).ok_or("is being listed")
+            }
             FileType::Directory => Ok(Kind::Path),
             FileType::Fifo if self.path.is_relative() => {
                 Ok(Kind::Channel { peer: self.status.st_ino, connection: None })

@@ -2,6 +2,7 @@
 
 mod channels;
 mod inventory;
+mod listings;
 mod reopening;
 mod sockets;
 
@@ -62,4 +63,5 @@ enum Target {
     },
     /// It stands for the process of the tree that had this ID.
     Process(i32),
+    Listing(listings::Listing),
 }

@@ -67,6 +67,7 @@ impl Reopened {
                     processes.push((number, *id, flags));
                     dud()?
                 }
+                Target::Listing(listing) => listing.open(flags)?,
                 Target::Path(path) => open(path, flags, Mode::empty())?,
                 Target::Channel { is_pipe, other_end, queued } => {
                     if !ends.contains_key(&number) {

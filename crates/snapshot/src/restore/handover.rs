@@ -7,13 +7,15 @@ use crate::tree::ids::MAX_MEMBERS;
 use crate::{Resumed, sys};
 
 const MAX_OWNERS: usize = 1 << 16;
+const IS_TRIAL: usize = 1;
+const HAS_SUPERVISOR: usize = 2;
 
 /// It is followed by the numbers of the descriptors, the note, the length and the bytes of a chain's sequel,
 /// the count and the addresses of the owners of locks, and then the count of the members, each with its slot and its ID.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Handover {
-    is_trial: usize,
+    flags: usize,
     descriptors: usize,
     note_bytes: usize,
     /// The mapping that holds this and the rest of the switch.
@@ -25,6 +27,8 @@ pub struct Draft<'a> {
     pub note: &'a [u8],
     pub descriptors: Vec<RawFd>,
     pub is_trial: bool,
+    /// The last of the descriptors leads to one.
+    pub has_supervisor: bool,
     pub sequel: &'a [u8],
     pub owners: &'a [usize],
     pub members: &'a [(usize, i32)],
@@ -40,7 +44,8 @@ impl Draft<'_> {
     }
 
     pub fn encode(&self, scaffold: &std::ops::Range<usize>) -> Vec<u8> {
-        let header = [self.is_trial.into(), self.descriptors.len(), self.note.len(), scaffold.start, scaffold.len()];
+        let flags = (usize::from(self.is_trial) * IS_TRIAL) | (usize::from(self.has_supervisor) * HAS_SUPERVISOR);
+        let header = [flags, self.descriptors.len(), self.note.len(), scaffold.start, scaffold.len()];
         let descriptors = self.descriptors.iter().flat_map(|number| number.to_ne_bytes());
         let start: Vec<u8> = header.into_iter().flat_map(usize::to_ne_bytes).chain(descriptors).collect();
         let owners = &self.owners[..self.owners.len().min(MAX_OWNERS)];
@@ -105,7 +110,7 @@ impl Handover {
     pub unsafe fn end_if_trial(address: usize) {
         // SAFETY: the caller's promise.
         let (header, descriptors, _) = unsafe { Self::at(address) };
-        if header.is_trial != 0 {
+        if header.flags & IS_TRIAL != 0 {
             const NO_REFUSAL: [u8; 1] = [0];
             _ = rustix::io::write(sys::borrow(descriptors[0]), &NO_REFUSAL);
             sys::exit(0);
@@ -118,8 +123,9 @@ impl Handover {
         // SAFETY: the descriptors were opened for this alone, and every thread has left the scaffold.
         unsafe {
             let (header, descriptors, note) = Self::at(address);
-            let descriptors = descriptors.iter().map(|&number| OwnedFd::from_raw_fd(number)).collect();
-            let resumed = Resumed { note: note.to_vec(), descriptors, attachments: Vec::new() };
+            let mut descriptors: Vec<_> = descriptors.iter().map(|&number| OwnedFd::from_raw_fd(number)).collect();
+            let supervisor = descriptors.pop_if(|_| header.flags & HAS_SUPERVISOR != 0);
+            let resumed = Resumed { note: note.to_vec(), descriptors, supervisor, attachments: Vec::new() };
             _ = sys::syscall(libc::SYS_munmap, header.scaffold);
             resumed
         }

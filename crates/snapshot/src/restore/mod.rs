@@ -157,6 +157,9 @@ unsafe fn replace_process(
     std::fs::create_dir_all(directory)?;
     let directory = rustix::fs::open(directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
 
+    let wanted = tree::supervisor::SUPERVISOR.get().filter(|_| !is_trial && !manifest.members.is_empty());
+    let (supervisor, link) = wanted.and_then(|it| Some((*it, it.start()?))).unzip();
+    let pass = &[pass, link.as_slice()].concat();
     let max_sequel_bytes = chain.as_ref().map_or(0, |chain| chain.max_sequel_bytes(base));
     let space = manifest.space(0, manifest.bounds, manifest.vdso.clone());
     let mut staging = Staging::map(&space, &files, Draft::bytes(note, pass, max_sequel_bytes))?;
@@ -195,12 +198,21 @@ unsafe fn replace_process(
     let prepare = || -> Result<_, Refused> {
         let pages = Pages { images: &indexed, chain: chain.as_ref() };
         // SAFETY: the caller's promise.
-        let revived =
-            unsafe { Revival { manifest, pages: &pages, files: &files, descriptors: &descriptors }.run(&staging) }?;
+        let revived = unsafe {
+            Revival { manifest, pages: &pages, files: &files, descriptors: &descriptors, supervisor }.run(&staging)
+        }?;
         descriptors.give_back(&manifest.members);
         descriptors.open_processes(|old| Ok(revived.new_id(&manifest.members, old)))?;
         let (passed, members) = (descriptors.passed().collect(), &revived.ids);
-        let handover = Draft { note, descriptors: passed, is_trial, sequel: &sequel, owners: &owners, members };
+        let handover = Draft {
+            note,
+            descriptors: passed,
+            is_trial,
+            has_supervisor: link.is_some(),
+            sequel: &sequel,
+            owners: &owners,
+            members,
+        };
         let handover = handover.encode(&staging.scaffold());
         let switch = staging.finish(&handover, &[arch::set_thread_pointer(manifest.first_thread.thread_pointer)])?;
         if !is_trial {

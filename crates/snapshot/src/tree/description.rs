@@ -2,6 +2,7 @@
 
 use std::{fs, io};
 
+use super::locks::Lock;
 use super::status::{self, Status};
 use super::tracee::{Memory, Tracee};
 use super::{Held, Living, State, Thread};
@@ -39,6 +40,7 @@ pub fn describe(living: &Living, status: &Status, descriptors: Vec<Held>) -> Res
     Ok(State {
         bounds: Bounds::of(&status.stat, living.call(libc::SYS_brk, &[0])?),
         vdso: maps::vdso(&memory.mappings),
+        locks: Lock::all_of(id, &descriptors)?,
         descriptors,
         threads: living.threads.0.iter().map(|thread| describe_thread(thread, memory)).collect::<Result<_, _>>()?,
         directory,

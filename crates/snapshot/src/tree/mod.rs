@@ -8,10 +8,12 @@ mod borrowing;
 mod copies;
 mod description;
 pub mod ids;
+mod locks;
 mod revival;
 mod segments;
 mod status;
 mod stopping;
+pub mod supervisor;
 mod tracee;
 mod translation;
 
@@ -22,6 +24,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 pub use self::copies::{Copies, end_copies};
+pub use self::locks::mark_change;
 pub use self::revival::{Revival, release_children};
 pub use self::segments::Segment;
 pub use self::stopping::{Living, Tree};
@@ -77,6 +80,7 @@ pub struct State {
     niceness: i32,
     has_optional_registers: bool,
     stopped_ns: i64,
+    locks: Vec<locks::Lock>,
 }
 
 /// A member's descriptor.

@@ -15,8 +15,10 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 use super::description::signals_in;
+use super::locks::Lock;
 use super::status::Status;
 use super::stopping::Hush;
+use super::supervisor::Supervisor;
 use super::tracee::{Memory, Threads, Tracee};
 use super::{Life, Member, State, Thread, addresses_of, translation};
 use crate::arch::{self, CallSite, Registers};
@@ -39,6 +41,7 @@ pub struct Revival<'a> {
     pub pages: &'a Pages<'a>,
     pub files: &'a [OpenedFile],
     pub descriptors: &'a Reopened,
+    pub supervisor: Option<&'a dyn Supervisor>,
 }
 
 /// What the process and its forks have in common until they switch.
@@ -137,6 +140,7 @@ impl Revival<'_> {
     pub unsafe fn run(&self, staging: &Staging) -> Result<Revived, Refused> {
         let (members, mut revived) = (&self.manifest.members, Revived::default());
         let Some(root) = members.first().map(|first| first.parent) else { return Ok(revived) };
+        members.iter().filter_map(Member::state).flat_map(|it| &it.locks).try_for_each(|lock| lock.check(root))?;
         let file = || io::Result::Ok(File::from(memfd_create(c"report", MemfdFlags::CLOEXEC)?));
         let ((mut all_switched, switching), reports) =
             (io::pipe()?, members.iter().map(|_| file()).collect::<Result<_, _>>()?);
@@ -241,11 +245,13 @@ impl Revival<'_> {
         std::env::set_current_dir(&state.directory)?;
         send(report, Ok(Report { id, scaffold, owners_of_locks }))?;
 
+        self.supervisor.inspect(|it| it.enrol());
         sys::set_signal_mask(u64::MAX);
         or_die(Rseq::find().map_or(Ok(()), Rseq::unregister));
         // SAFETY: this process's own code has run for the last time, and no signal comes until the handlers are there.
         unsafe {
             or_die(descriptors.install());
+            or_die(state.locks.iter().try_for_each(Lock::take_again));
             or_die(apply_settings(state));
             switch.run(0)
         }

@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, RawFd};
 
 use super::borrowing::Borrowed;
 use super::status::{self, Status};
+use super::supervisor::{self, SUPERVISOR};
 use super::tracee::{Memory, Threads, Tracee};
 use super::{Held, Life, Member, Segment, copies, description, ids, segments, translation};
 use crate::maps::{self, Mapping};
@@ -58,6 +59,9 @@ impl Tree {
                 }
                 found.push(Status::of(child.id)?);
             }
+        }
+        if SUPERVISOR.get().is_some_and(|it| !it.agrees_to_pause()) {
+            return Err(Declined::Failed("a child process was changing a file".into()));
         }
         for (status, (slot, known_as)) in found.iter().zip(ids::give_slots(&found)?) {
             let life = match tree.living.iter_mut().find(|living| living.id == status.id) {
@@ -194,8 +198,12 @@ fn check_is_alike(id: i32) -> Result<(), Declined> {
         its != ours
     };
     let (its, ours) = (status::text_of(id, "status")?, status::text_of(own, "status")?);
-    let keys = ["\nUid:", "\nGid:", "\nCapEff:", "\nNoNewPrivs:", "\nSeccomp_filters:", "\nx86_Thread_features:"];
-    let has_other_rights = keys.iter().any(|key| sys::field(&its, key) != sys::field(&ours, key));
+    let keys = ["\nUid:", "\nGid:", "\nCapEff:", "\nx86_Thread_features:"];
+    let is_other = |key: &&str| sys::field(&its, key) != sys::field(&ours, key);
+    let [its_filters, our_filters] = [&its, &ours].map(|it| sys::field(it, "\nSeccomp_filters:")?.parse::<u32>().ok());
+    let is_supervised = supervisor::descriptor().is_some() && its_filters == our_filters.map(|count| count + 1);
+    let has_other_rights =
+        keys.iter().any(is_other) || (!is_supervised && (its_filters != our_filters || is_other(&"\nNoNewPrivs:")));
     match has_other_rights || ["root", "ns/mnt", "ns/net", "ns/pid_for_children", "ns/user"].iter().any(differs) {
         true => Err(Declined::Holds("a child process with other rights or namespaces than its own".into())),
         false => Ok(()),

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 use std::{io, mem, slice, thread};
 
+use super::supervisor::SUPERVISOR;
 use crate::arch::{self, Registers};
 use crate::maps::{self, Mapping};
 use crate::process::Stat;
@@ -23,6 +24,7 @@ const SCRATCH_BYTES: usize = 64;
 /// A wait that blocks would never end if the thread were killed, or else would take the status from its parent.
 const QUICK_LOOKS: u32 = 200;
 const LOOK_GAP: Duration = Duration::from_micros(30);
+const LOOKS_PER_HASTENING: u32 = 20;
 const LOOKS_PER_CHECK: u32 = 1000;
 
 /// The memory of a traced process.
@@ -89,7 +91,7 @@ impl Tracee {
     /// Waits until it has stopped. From then on no signal reaches it.
     pub fn settle(&mut self) -> io::Result<()> {
         let stop = loop {
-            match self.next_stop()? {
+            match self.await_stop(|| _ = SUPERVISOR.get().inspect(|it| it.restart_call_of(self.id)))? {
                 signal @ ..=0xff => self.tell(libc::PTRACE_CONT, signal).and(self.tell(libc::PTRACE_INTERRUPT, 0))?,
                 stop => break stop,
             }
@@ -259,11 +261,17 @@ impl Tracee {
     }
 
     fn next_stop(&self) -> io::Result<i32> {
+        self.await_stop(|| ())
+    }
+
+    /// It calls `hasten` now and then, if the stop is slow to come.
+    fn await_stop(&self, hasten: impl Fn()) -> io::Result<i32> {
         for looks in 1_u32.. {
             match self.look_for(libc::WSTOPPED)? {
                 Some(stop) => return Ok(stop),
                 None if looks < QUICK_LOOKS => std::hint::spin_loop(),
                 None if looks.is_multiple_of(LOOKS_PER_CHECK) && self.stat()?.has_ended => break,
+                None if looks.is_multiple_of(LOOKS_PER_HASTENING) => hasten(),
                 None => thread::sleep(LOOK_GAP),
             }
         }

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from upwell._native import ObjectRef, OwnFiles, adopt
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints import contents, segments
-from upwell._worker.inputs import disks, handles, maps, native_reads, owned
+from upwell._worker.inputs import child_changes, disks, handles, maps, native_reads, owned
 
 if TYPE_CHECKING:
     from upwell._native import FileEntry
@@ -134,6 +134,7 @@ def save() -> Saved | None:
             _chain = None
             return None
         owned.note_use()
+        child_changes.note_logs()
         appended = _disown_shared_logs()
         _mounts, temporary = disks.mounts(), disks.temporary_folders()
         chain, _chain = _chain, None  # If this fails, the next begins another.

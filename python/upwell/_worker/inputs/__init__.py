@@ -9,6 +9,7 @@ from upwell._recording import told
 from upwell._worker.inputs import (
     appends,
     branches,
+    child_changes,
     clocks,
     commands,
     completions,
@@ -42,6 +43,7 @@ def install() -> None:
     outside = files, native_files, databases, commands, pools, processes, responses, http_clients, sockets
     for source in clocks, entropy, gauges, branches, wakeups, completions, queues, *outside, locations, thread_names:
         source.install()
+    child_changes.install()
     sources.install()
     importing.install()
     numpy_clock.install()

@@ -27,6 +27,7 @@ from upwell._recording import excused, recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import (
     branches,
+    child_changes,
     disks,
     entropy,
     handles,
@@ -135,10 +136,16 @@ class _Trace(NamedTuple):
     """What asyncio read of it, and its status."""
     made: tuple[str, ...] = ()
     """Of the files that it changed, those that had not been there."""
+    logs: tuple[str, ...] = ()
+    """And those that it only appended to."""
 
     def is_lost(self) -> bool:
         """One that has changed anything that is still there is not run again, since that could destroy later work."""
         return bool(self.changed) and all(_is_lost(*each) for each in self.changed)
+
+    def make_room(self) -> None:
+        for path, _ in self.changed:
+            child_changes.make_room(path, is_made=path in self.made)
 
 
 def _is_lost(path: str, disk: disks.Disk) -> bool:
@@ -147,12 +154,13 @@ def _is_lost(path: str, disk: disks.Disk) -> bool:
 
 
 class _Watch:
-    """Of the files that a command names, or is given."""
+    """Of the files that a command changes. If its calls cannot be caught, only of those that it names or is given."""
 
     def __init__(self, options: dict[str, Any]) -> None:
         self._options = options
         self._before: dict[str, Any] = {}
         self._positions: dict[str, int] = {}
+        self._command = child_changes.Command()
 
     def _files(self) -> Iterator[tuple[str, int]]:
         for stream in "stdin", "stdout", "stderr":
@@ -165,7 +173,8 @@ class _Watch:
                 if descriptor > 2 and handles.is_regular(descriptor):
                     yield stream, descriptor
 
-    def begin(self) -> None:
+    def begin(self) -> contextlib.AbstractContextManager[None]:
+        """The command is to be started within what this returns."""
         command, folder = self._options.get("args"), outside.path_of(self._options.get("cwd") or ".") or ""
         parts = command if isinstance(command, list | tuple) else [command]
         texts = [os.fsdecode(part) for part in parts if isinstance(part, str | bytes | os.PathLike)]
@@ -177,13 +186,18 @@ class _Watch:
                 paths.append(handle.path)
                 owned.appended.pop(handle.path, None)
         self._before = {path: _state_of(path) for path in paths if not path.startswith("/dev/") or "/shm/" in path}
+        is_followed = not repeats.has_no_retries() and not child_changes.may_gain_rights(words)
+        return self._command.starting() if is_followed else contextlib.nullcontext()
 
     def note_made(self) -> None:
         for path in [path for path, state in self._before.items() if state is None and _state_of(path)]:
             owned.note_all(path)
 
     def end(self) -> _Trace:
-        changed = [path for path, state in self._before.items() if _state_of(path) != state]
+        # What it has both made and removed was only scratch.
+        touched = {path: it for path, it in self._command.end().items() if not it.is_made or disks.exists(path)}
+        named = {disks.place_of(path): state for path, state in self._before.items() if _state_of(path) != state}
+        changed = list(named | touched)
         for path in changed:
             disks.sync(path)
             own_modules.note_written(os.path.abspath(path))
@@ -192,9 +206,11 @@ class _Watch:
             start, position = self._positions.get(stream, 0), os.lseek(descriptor, 0, os.SEEK_CUR)
             is_private = stream != "stdin" and os.fstat(descriptor).st_nlink == 0 and position > start
             outputs[stream] = position, os.pread(descriptor, position - start, start) if is_private else b""
-        for path in (made := tuple(path for path in changed if self._before[path] is None)):
-            owned.note_all(path)
-        return _Trace([(path, disks.disk_of(path)) for path in changed], outputs, made=made)
+        made = tuple(path for path in changed if (touched[path].is_made if path in touched else named[path] is None))
+        for path in made:
+            owned.note(path) if path in touched else owned.note_all(path)
+        logs = tuple(path for path, it in touched.items() if it.appended_bytes is not None)
+        return _Trace([(path, disks.disk_of(path)) for path in changed], outputs, made=made, logs=logs)
 
     def imitate(self, trace: _Trace) -> None:
         for path, disk in trace.changed:
@@ -224,23 +240,27 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         act = functools.partial(real, *map(locations.present_command, args[:1]), *args[1:], **keywords)
         if (request := Request(site)).is_logged:
             if (past := recall(site ^ 1)) and past[0].is_lost():
-                with unrecorded():
-                    watch.begin()
-                    with contextlib.suppress(Exception):
-                        act()
-                    watch.end()
+                with child_changes.sparing_logs(past[0].logs):
+                    past[0].make_room()
+                    with unrecorded():
+                        with watch.begin(), contextlib.suppress(Exception):
+                            act()
+                        watch.end()
             elif past:
                 watch.imitate(past[0])
             return request.outcome()
 
-        was_under_way = request.was_begun
+        was_under_way, restores = request.was_begun, outside.restores
 
         def run_and_watch() -> Any:
-            watch.begin()
+            following = watch.begin()
             try:
-                if was_under_way:
+                if was_under_way or outside.restores != restores:
                     repeats.allow(_name_of(options))
-                result = act()
+                with following:
+                    result = act()
+                if outside.restores != restores:  # Only what it does to files is sure to have been done once.
+                    repeats.tell(_name_of(options))
             finally:
                 trace = watch.end()
                 was_paused = Recorder.set_paused(False)
@@ -312,8 +332,10 @@ class _Child:
             def start_for_real() -> None:
                 if was_under_way:
                     repeats.allow(_name_of(options))
-                watch.begin()
-                start(self, **options | {"args": locations.present_command(options["args"])})
+                if trace:
+                    trace.make_room()
+                with watch.begin():
+                    start(self, **options | {"args": locations.present_command(options["args"])})
 
             if child.is_idler:
                 _start_idler(functools.partial(start, self), options, trace and trace.echo)

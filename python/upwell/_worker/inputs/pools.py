@@ -13,10 +13,10 @@ import sys
 import weakref
 from typing import Any
 
-from upwell._native import Recorder
+from upwell._native import ChildChanges, Recorder
 from upwell._recording import site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, disks, made, outside, sites
+from upwell._worker.inputs import branches, child_changes, disks, made, outside, sites
 from upwell._worker.inputs.outside import Request
 
 _BY_FIRST_PATH = "os.remove", "os.rmdir", "os.mkdir", "os.truncate", "shutil.rmtree", "sqlite3.connect"
@@ -50,6 +50,13 @@ def may_be_changing_outside() -> bool:
     return _have_changed_anything is not False and any(busy)
 
 
+def _note_pool(pool: Any) -> None:
+    """Ahead of the start of its processes."""
+    _pools.add(pool)
+    if Recorder.is_recording() and Recorder.is_replaying() | Recorder.has_changes_ahead():
+        ChildChanges.expect_displacement()
+
+
 def _wrap(branch: Any, function: Any) -> Any:
     """Each piece has a branch of its own, since the pool's threads hand it out and take its result."""
     if past := branches.run_as(branch, lambda: (it := Request(_SITE)).is_logged and it.outcome()):
@@ -58,6 +65,8 @@ def _wrap(branch: Any, function: Any) -> Any:
             return functools.partial(_run_again, function, result)
         if not all(path and disks.is_lost(path, disk) for path, disk in changed):
             return functools.partial(_fail if has_failed else _give, result)
+        for path, _ in changed:
+            child_changes.make_room(path)
     _lately[branch.step] = branch
     for step in list(_lately)[:-_MAX_STEPS]:
         _lately.pop(step, None)
@@ -161,6 +170,13 @@ def _note(step: bytes, number: int, result: bytes, has_failed: bool, paths: list
 def _adapt_pools(module: Any) -> None:
     pool = module.Pool
     real_apply, real_generate = pool.apply_async, pool._guarded_task_generation
+    real_start = pool.__init__
+
+    @functools.wraps(real_start)
+    def start(self: Any, *args: Any, **keywords: Any) -> None:
+        if not isinstance(self, module.ThreadPool):
+            _note_pool(self)
+        real_start(self, *args, **keywords)
 
     def apply_async(self: Any, func: Any, *args: Any, **keywords: Any) -> Any:
         if isinstance(self, module.ThreadPool) or not (branch := branches.start("piece")):
@@ -180,6 +196,7 @@ def _adapt_pools(module: Any) -> None:
             for job, place, function, *rest in tasks
         )
 
+    sites.replace(pool, "__init__", start)
     sites.replace(pool, "apply_async", apply_async)
     sites.replace(pool, "_guarded_task_generation", generate)
 
@@ -190,7 +207,7 @@ def _adapt_executors(module: Any) -> None:
     def submit(self: Any, function: Any, /, *args: Any, **keywords: Any) -> Any:
         if not (branch := branches.start("piece")):
             return real(self, function, *args, **keywords)
-        _pools.add(self)
+        _note_pool(self)
         future = real(self, _wrap(branch, function), *args, **keywords)
         future.upwell_rank = branch.id
         return future

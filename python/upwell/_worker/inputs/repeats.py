@@ -29,7 +29,7 @@ def note_begun(site: int) -> None:
 
 def allow(what: str) -> None:
     """Call it ahead of making `what` again. It should hold no secret, so no arguments and no query."""
-    if _has_no_retries():
+    if has_no_retries():
         raise OutcomeUnknownError(
             f"{what} was under way when a worker or its machine died, and it is unknown whether that took effect. "
             "It is not made again, since no retries were asked for."
@@ -82,7 +82,7 @@ def warn(topic: str, trouble: str) -> None:
     attached().session.warn_once(driver, f"repeated:{subject}:{topic}", f"{subject} {trouble}")
 
 
-def _has_no_retries() -> bool:
+def has_no_retries() -> bool:
     """A call that has been answered must be replayed as it went."""
     if not process.actor:
         return process.task is not None and process.task[2] == 0

@@ -23,7 +23,7 @@ from collections.abc import Callable, Collection, Iterator
 from typing import TYPE_CHECKING, Any
 
 from upwell import _native, _recording
-from upwell._native import CoveredChanges, Cutter, Gate, Noise, Performer, Resumed, SessionLost
+from upwell._native import ChildChanges, CoveredChanges, Cutter, Gate, Noise, Performer, Resumed, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
 from upwell._worker import items, noise, unwinding
@@ -272,7 +272,8 @@ class Cuts:
             raise _Replaying("it is being replayed")
         if "numexpr" in sys.modules:
             raise _LeftToHistory("numexpr would take a restored process for a fork")
-        self._is_reserve = self._prefers_replay(changes)
+        # A replay would start its children again, and they would repeat their changes to files.
+        self._is_reserve = self._prefers_replay(changes) and not ChildChanges.has_any()
         subject = (
             f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"
         )
@@ -425,6 +426,8 @@ _FAULTS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.S
 def _retries_after(refusal: Exception) -> int:
     if isinstance(refusal, _LeftToHistory):
         return 0
+    if ChildChanges.has_any() and "a child process has " in str(refusal):
+        return _RETRIES  # One that waits in a change keeps what it has.
     return _PASSING_RETRIES if getattr(refusal, "is_passing", False) else _RETRIES
 
 

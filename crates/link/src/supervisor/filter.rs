@@ -1,0 +1,63 @@
+//! The seccomp filter that says which calls are held.
+
+use std::io;
+use std::mem::offset_of;
+use std::os::fd::{FromRawFd, OwnedFd};
+
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, c_long, seccomp_data, sock_filter};
+
+const X86_64: u32 = 0xc000_003e;
+const ALLOW: sock_filter = instruction(BPF_RET, libc::SECCOMP_RET_ALLOW, 0);
+const HOLD: sock_filter = instruction(BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0);
+
+/// A jump skips so many instructions if its test fails.
+const fn instruction(code: u32, operand: u32, skipped: u8) -> sock_filter {
+    sock_filter { code: code as u16, jt: 0, jf: skipped, k: operand }
+}
+
+fn load(offset: usize) -> sock_filter {
+    instruction(BPF_LD | BPF_ABS, offset as u32, 0)
+}
+
+pub struct Filter(Vec<sock_filter>);
+
+impl Filter {
+    /// It holds the [`WRITERS`](super::WRITERS) and these calls, some only if an argument has any of some bits.
+    pub fn new(calls: impl Iterator<Item = (c_long, Option<(usize, u32)>)>) -> Self {
+        let is_native = sock_filter { jt: 1, ..instruction(BPF_JMP | BPF_JEQ, X86_64, 0) };
+        let mut code = vec![load(offset_of!(seccomp_data, arch)), is_native, ALLOW, load(offset_of!(seccomp_data, nr))];
+        for (number, condition) in super::WRITERS.iter().map(|(number, _)| (*number, None)).chain(calls) {
+            let verdict = condition.map_or(vec![HOLD], |(argument, bits)| {
+                let argument = load(offset_of!(seccomp_data, args) + argument * size_of::<u64>());
+                vec![argument, instruction(BPF_JMP | BPF_JSET, bits, 1), HOLD, ALLOW]
+            });
+            code.push(instruction(BPF_JMP | BPF_JEQ, number as u32, verdict.len() as u8));
+            code.extend(verdict);
+        }
+        code.push(ALLOW);
+        Filter(code)
+    }
+
+    /// Returns its listener. Once that has taken a call no signal cuts it short, as none would a write to a disk.
+    pub(super) fn install(&self) -> io::Result<OwnedFd> {
+        let program = libc::sock_fprog { len: self.0.len() as u16, filter: self.0.as_ptr().cast_mut() };
+        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER
+            | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+            | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+        // SAFETY: the kernel only reads the program, and the descriptor is new.
+        let install = || unsafe {
+            match libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) {
+                ..0 => Err(io::Error::last_os_error()),
+                listener => Ok(OwnedFd::from_raw_fd(listener as i32)),
+            }
+        };
+        match install() {
+            // Only an administrator's children may both have a filter and gain rights by a set-user-ID program.
+            Err(error) if error.raw_os_error() == Some(libc::EACCES) => {
+                rustix::thread::set_no_new_privs(true)?;
+                install()
+            }
+            outcome => outcome,
+        }
+    }
+}

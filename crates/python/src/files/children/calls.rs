@@ -1,0 +1,244 @@
+//! What a child's system call asks for, and making it in the child's stead.
+
+#![allow(non_upper_case_globals, reason = "they are the C library's names")]
+
+use std::ffi::{CStr, OsStr};
+use std::fs;
+use std::os::fd::{FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+use libc::*;
+use upwell_interpose::Syscall;
+use upwell_link::supervisor::{Answer, Filter, HeldCall, WRITERS};
+
+use self::Argument::*;
+
+const CHANGING_FLAGS: c_int = O_CREAT | O_TRUNC;
+const MAX_PIECES: usize = 1024;
+const PAGE_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Open,
+    /// Its last path is new.
+    Make,
+    Remove,
+    Move,
+    Resize,
+    /// It only looks, or does the same however often it is made.
+    Repeatable,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Argument {
+    Number,
+    OpenFlags,
+    /// The descriptor that the next is relative to.
+    Folder,
+    Name,
+    Text,
+    /// The address of so many bytes that the call reads, or fills.
+    Given(usize),
+    Filled(usize),
+}
+
+const TIMES: Argument = Given(2 * size_of::<timespec>());
+const STATUS: Argument = Filled(size_of::<stat>());
+const BY_PATH: [(c_long, Kind, &[Argument]); 31] = [
+    (SYS_open, Kind::Open, &[Name, OpenFlags]),
+    (SYS_openat, Kind::Open, &[Folder, Name, OpenFlags]),
+    (SYS_creat, Kind::Open, &[Name]),
+    (SYS_mkdir, Kind::Make, &[Name]),
+    (SYS_mkdirat, Kind::Make, &[Folder, Name]),
+    (SYS_mknod, Kind::Make, &[Name]),
+    (SYS_mknodat, Kind::Make, &[Folder, Name]),
+    (SYS_link, Kind::Make, &[Name, Name]),
+    (SYS_linkat, Kind::Make, &[Folder, Name, Folder, Name]),
+    (SYS_symlink, Kind::Make, &[Text, Name]),
+    (SYS_symlinkat, Kind::Make, &[Text, Folder, Name]),
+    (SYS_unlink, Kind::Remove, &[Name]),
+    (SYS_unlinkat, Kind::Remove, &[Folder, Name]),
+    (SYS_rmdir, Kind::Remove, &[Name]),
+    (SYS_rename, Kind::Move, &[Name, Name]),
+    (SYS_renameat, Kind::Move, &[Folder, Name, Folder, Name]),
+    (SYS_renameat2, Kind::Move, &[Folder, Name, Folder, Name]),
+    (SYS_truncate, Kind::Resize, &[Name]),
+    (SYS_stat, Kind::Repeatable, &[Name, STATUS]),
+    (SYS_lstat, Kind::Repeatable, &[Name, STATUS]),
+    (SYS_newfstatat, Kind::Repeatable, &[Folder, Name, STATUS]),
+    (SYS_statx, Kind::Repeatable, &[Folder, Name, Number, Number, Filled(size_of::<statx>())]),
+    (SYS_access, Kind::Repeatable, &[Name]),
+    (SYS_faccessat, Kind::Repeatable, &[Folder, Name]),
+    (SYS_faccessat2, Kind::Repeatable, &[Folder, Name]),
+    (SYS_chmod, Kind::Repeatable, &[Name]),
+    (SYS_fchmodat, Kind::Repeatable, &[Folder, Name]),
+    (SYS_chown, Kind::Repeatable, &[Name]),
+    (SYS_lchown, Kind::Repeatable, &[Name]),
+    (SYS_fchownat, Kind::Repeatable, &[Folder, Name]),
+    (SYS_utimensat, Kind::Repeatable, &[Folder, Name, TIMES]),
+];
+
+/// The first holds only changes. The second holds all uses of paths, for a job whose files may be displaced.
+pub static FILTERS: LazyLock<[Filter; 2]> = LazyLock::new(|| {
+    let changes = BY_PATH.iter().filter(|(_, kind, _)| *kind != Kind::Repeatable).map(|(number, _, arguments)| {
+        (*number, arguments.iter().position(|it| *it == OpenFlags).map(|place| (place, CHANGING_FLAGS as u32)))
+    });
+    let (uses, kills) = (BY_PATH.iter().map(|(number, ..)| (*number, None)), [(SYS_kill, Some((1, u32::MAX)))]);
+    [Filter::new(changes.chain(kills)), Filter::new(uses.chain(kills))]
+});
+
+/// Whether it sends this process a signal that is meant to end it.
+pub fn kills_worker(call: &HeldCall) -> bool {
+    let [target, signal, ..] = call.arguments.map(|it| it as c_int);
+    let is_fatal = [SIGKILL, SIGTERM, SIGSEGV, SIGABRT, SIGBUS].contains(&signal);
+    call.number == SYS_kill && is_fatal && target as u32 == std::process::id()
+}
+
+pub struct PathCall<'a> {
+    call: &'a HeldCall,
+    arguments: &'static [Argument],
+    pub kind: Kind,
+    /// They are absolute.
+    pub paths: Vec<PathBuf>,
+    pub open_flags: c_int,
+}
+
+impl<'a> PathCall<'a> {
+    pub fn of(call: &'a HeldCall) -> Option<Self> {
+        let &(_, kind, arguments) = BY_PATH.iter().find(|(number, ..)| *number == call.number)?;
+        let path_at = |place: usize| {
+            let text = read_text(call, call.arguments[place]).filter(|it| !it.is_empty())?;
+            let given = Path::new(OsStr::from_bytes(&text));
+            let has_folder = arguments[..place].last() == Some(&Folder);
+            let folder = match if has_folder { call.arguments[place - 1] as c_int } else { AT_FDCWD } {
+                _ if given.is_absolute() => PathBuf::new(),
+                AT_FDCWD => fs::read_link(format!("/proc/{}/cwd", call.thread)).ok()?,
+                folder => fs::read_link(format!("/proc/{}/fd/{folder}", call.thread)).ok()?,
+            };
+            Some(folder.join(given).components().collect::<PathBuf>())
+        };
+        let paths = (0..arguments.len()).filter(|place| arguments[*place] == Name).map(path_at);
+        let flags = arguments.iter().position(|it| *it == OpenFlags).map(|place| call.arguments[place] as c_int);
+        let open_flags = flags.unwrap_or(O_WRONLY | CHANGING_FLAGS);
+        Some(PathCall { call, arguments, kind, paths: paths.collect::<Option<_>>()?, open_flags })
+    }
+
+    /// Makes it in this process, with the paths and the flags as they are now.
+    pub fn perform(&self) -> Answer {
+        let (mut arguments, mut paths) = (self.call.arguments, self.paths.iter());
+        let mut copies = vec![Vec::new(); arguments.len()];
+        for ((kind, value), copy) in self.arguments.iter().zip(&mut arguments).zip(&mut copies) {
+            match *kind {
+                Number | Folder => {}
+                OpenFlags => *value = self.open_flags as usize,
+                Name => *copy = [paths.next().map_or(&[][..], |it| it.as_os_str().as_bytes()), &[0]].concat(),
+                Text => *copy = [read_text(self.call, *value).unwrap_or_default(), vec![0]].concat(),
+                Given(_) | Filled(_) if *value == 0 => {}
+                Given(size_bytes) | Filled(size_bytes) => {
+                    *copy = read(self.call, *value, size_bytes);
+                    copy.resize(size_bytes, 0);
+                }
+            }
+            if !copy.is_empty() {
+                *value = copy.as_mut_ptr().expose_provenance();
+            }
+        }
+        // SAFETY: each address that it is given is that of a copy, of the size that it expects.
+        let result = unsafe { Syscall { number: self.call.number, arguments, caller: 0, is_claimed: true }.perform() };
+        if let Some(place) = self.arguments.iter().position(|it| matches!(it, Filled(_))) {
+            transfer(self.call, SYS_process_vm_writev, self.call.arguments[place], &mut copies[place]);
+        }
+        if self.kind != Kind::Open || result < 0 {
+            return Answer::Return(result);
+        }
+        // SAFETY: it has just been opened.
+        let file = unsafe { OwnedFd::from_raw_fd(result as c_int) };
+        Answer::Give { file, closes_on_exec: self.open_flags & O_CLOEXEC != 0 }
+    }
+}
+
+/// A call that changes a file by a descriptor.
+pub struct WriteCall {
+    /// Under `/proc`.
+    pub link: PathBuf,
+    pub is_append: bool,
+    /// The first byte that it may change, if it is no append.
+    pub offset: u64,
+    /// It makes the file no longer than this.
+    pub end: u64,
+    pub is_locked: bool,
+}
+
+impl WriteCall {
+    pub fn of(call: &HeldCall) -> Option<Self> {
+        let descriptor = call.arguments[WRITERS.iter().find(|(number, _)| *number == call.number)?.1] as c_int;
+        let about = fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", call.thread)).ok()?;
+        let field = |key, radix| u64::from_str_radix(about.split_once(key)?.1.split_whitespace().next()?, radix).ok();
+        let [_, second, third, fourth, fifth, sixth] = call.arguments;
+        let (is_log, position) = (field("flags:", 8)? as c_int & O_APPEND != 0, field("pos:", 10)?);
+        let (is_append, offset) = match call.number {
+            SYS_pwrite64 | SYS_pwritev => (is_log, fourth as u64),
+            SYS_pwritev2 => (
+                is_log || sixth as c_int & RWF_APPEND != 0,
+                if fourth == usize::MAX { position } else { fourth as u64 },
+            ),
+            SYS_copy_file_range | SYS_splice if fourth != 0 => {
+                (false, u64::from_ne_bytes(read(call, fourth, size_of::<u64>()).try_into().ok()?))
+            }
+            SYS_write | SYS_writev => (is_log, position),
+            SYS_ftruncate => (false, second as u64),
+            SYS_fallocate => (false, third as u64),
+            _ if is_log => return None, // The kernel refuses these.
+            _ => (false, position),
+        };
+        let end = offset.saturating_add(match call.number {
+            SYS_ftruncate => 0,
+            SYS_fallocate | SYS_sendfile => fourth,
+            SYS_copy_file_range | SYS_splice => fifth,
+            _ => written(call, 0).1,
+        } as u64);
+        let link = format!("/proc/{}/fd/{descriptor}", call.thread).into();
+        Some(WriteCall { link, is_append, offset, end, is_locked: about.contains("\nlock:") })
+    }
+}
+
+/// The first of the bytes that it writes, and how many there are in all.
+pub fn written(call: &HeldCall, max_sample_bytes: usize) -> (Vec<u8>, usize) {
+    let [_, address, count, ..] = call.arguments;
+    let words = match call.number {
+        SYS_write | SYS_pwrite64 => vec![address, count],
+        _ => {
+            let table = read(call, address, (count as u32 as usize).min(MAX_PIECES) * size_of::<iovec>());
+            table.as_chunks().0.iter().map(|word| usize::from_ne_bytes(*word)).collect()
+        }
+    };
+    let (mut sample, mut size_bytes) = (Vec::new(), 0_usize);
+    for &[address, length] in words.as_chunks().0 {
+        sample.extend(read(call, address, length.min(max_sample_bytes - sample.len())));
+        size_bytes = size_bytes.saturating_add(length);
+    }
+    (sample, size_bytes)
+}
+
+fn read_text(call: &HeldCall, address: usize) -> Option<Vec<u8>> {
+    [PAGE_BYTES - address % PAGE_BYTES, PATH_MAX as usize]
+        .into_iter()
+        .find_map(|most| Some(CStr::from_bytes_until_nul(&read(call, address, most)).ok()?.to_bytes().into()))
+}
+
+/// As much as there is of it.
+fn read(call: &HeldCall, address: usize, size_bytes: usize) -> Vec<u8> {
+    let mut bytes = vec![0; size_bytes];
+    let count = transfer(call, SYS_process_vm_readv, address, &mut bytes);
+    bytes.truncate(count);
+    bytes
+}
+
+fn transfer(call: &HeldCall, number: c_long, address: usize, bytes: &mut [u8]) -> usize {
+    let here = iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+    let there = iovec { iov_base: std::ptr::without_provenance_mut(address), iov_len: bytes.len() };
+    // SAFETY: in this process it touches only those bytes.
+    unsafe { syscall(number, call.thread, &here, 1_usize, &there, 1_usize, 0_usize) }.max(0) as usize
+}

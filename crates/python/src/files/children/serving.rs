@@ -1,0 +1,262 @@
+//! The thread that answers the children's calls.
+//!
+//! It looks at a call and answers it in one step, during which there is no pause. So a cut has each child either ahead
+//! of its call, with all that is known of that, or past it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, poll};
+use upwell_client::write_lease;
+use upwell_link::supervisor::{Answer, HeldCall, Link};
+use upwell_snapshot::incarnation;
+
+use super::calls::{self, Kind, PathCall, WriteCall};
+use super::changes::{Change, Deed, Sign};
+use super::growing::Growing;
+use crate::files::cutting::{self, Outcome};
+use crate::files::held;
+
+/// Changes wait so long for the pause that follows a copy of the job's files. None follows for a pickle.
+const PAUSE_PATIENCE: Duration = Duration::from_millis(250);
+
+/// What a command has done to a path.
+#[derive(Clone, Copy)]
+pub struct Touch {
+    pub is_made: bool,
+    /// How much it has appended, if it has done nothing else to what is in the file.
+    pub appended_bytes: Option<usize>,
+}
+
+type Stamp = Option<(u64, u64, i64)>;
+
+pub struct State {
+    /// The one change that may be made with no further cut.
+    permitted: Option<(Change, Sign)>,
+    /// Those that have been made, and whose children have yet to hear their results.
+    made: Vec<(Change, i64)>,
+    growing: Growing,
+    is_superseded: bool,
+    /// What has been changed since the last pause, each as it was when the job's files were last copied.
+    recent: BTreeMap<PathBuf, Stamp>,
+    copied_at: Option<Instant>,
+    has_paused: bool,
+    /// By each command that is being followed.
+    pub touched: BTreeMap<u64, BTreeMap<PathBuf, Touch>>,
+    /// By any child, since that was last asked.
+    pub news: BTreeMap<PathBuf, Touch>,
+}
+
+const NEW: State = State {
+    permitted: None,
+    made: Vec::new(),
+    growing: Growing::new(),
+    is_superseded: false,
+    recent: BTreeMap::new(),
+    copied_at: None,
+    has_paused: false,
+    touched: BTreeMap::new(),
+    news: BTreeMap::new(),
+};
+
+/// It is locked only with the turn to pause.
+static STATE: Mutex<State> = Mutex::new(NEW);
+
+fn state() -> MutexGuard<'static, State> {
+    STATE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub fn with_state<T>(work: impl FnOnce(&mut State) -> T) -> T {
+    let _turn = upwell_snapshot::take_turn();
+    work(&mut state())
+}
+
+pub fn end_task() {
+    with_state(|state| *state = NEW);
+}
+
+fn stamp_of(path: &Path) -> Stamp {
+    path.symlink_metadata()
+        .ok()
+        .map(|it| if it.is_dir() { (it.ino(), 0, 0) } else { (it.ino(), it.len(), it.mtime_nsec()) })
+}
+
+/// Ahead of a copy of the job's files, which a cut or an image will hold. The children run on until its pause.
+pub fn note_copy() {
+    with_state(|state| {
+        state.forget_past();
+        state.recent.iter_mut().for_each(|(path, stamp)| *stamp = stamp_of(path));
+        state.copied_at = Some(Instant::now());
+    });
+}
+
+/// While the children are stopped, by the thread that has the turn. Returns whether that copy is true of this moment.
+pub fn note_pause() -> bool {
+    let state = &mut *state();
+    state.growing.measure();
+    state.permitted.iter_mut().for_each(|(change, sign)| *sign = change.sign());
+    state.has_paused = true;
+    state.copied_at.take().is_none() || state.recent.iter().all(|(path, stamp)| stamp_of(path) == *stamp)
+}
+
+pub fn serve() {
+    let (mut life, mut has_asked, mut preferred) = (incarnation(), true, 0);
+    loop {
+        let Some(link) = super::link() else {
+            thread::park();
+            continue;
+        };
+        let step = with_state(|state| {
+            if held::is_cut_under_way() || super::link().is_none() {
+                return Ok(Step::Later);
+            }
+            if std::mem::replace(&mut life, incarnation()) != life {
+                (has_asked, preferred) = (true, 0);
+            }
+            if !std::mem::replace(&mut has_asked, true) {
+                link.ask_for_call(std::mem::take(&mut preferred))?;
+            }
+            if state.copied_at.is_some_and(|it| it.elapsed() < PAUSE_PATIENCE) || !write_lease::is_held() {
+                return Ok(Step::Later);
+            }
+            let call = link.take_call()?;
+            has_asked = false;
+            state.handle(link, &call)
+        });
+        match step {
+            Ok(Step::Answered) => {}
+            Ok(Step::Later) => {
+                has_asked.then(|| await_call(link));
+                thread::sleep(cutting::TICK);
+            }
+            Ok(Step::NeedsCut(thread)) => {
+                preferred = thread;
+                cover();
+            }
+            Ok(Step::Kills(call)) => {
+                // Restored from a cut, it would only do so again. One that is started anew may find a marker that it has left.
+                super::has_changes().then(leave_to_history);
+                _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => await_call(link),
+            // Somebody has killed the supervisor, so the children can write no more. The job is recovered.
+            Err(_) => _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL),
+        }
+    }
+}
+
+fn await_call(link: Link) {
+    _ = poll(&mut [PollFd::new(&link.0, PollFlags::IN)], None);
+}
+
+enum Step {
+    Answered,
+    Later,
+    /// Its pause has this thread make its call again.
+    NeedsCut(i32),
+    Kills(HeldCall),
+}
+
+fn leave_to_history() {
+    cutting::gate().inspect(|gate| gate.leave_behind());
+}
+
+fn cover() {
+    if !cutting::is_possible() {
+        return;
+    }
+    let _covering = held::Covering::begin();
+    super::note_changes();
+    match held::take_cut(None) {
+        Outcome::Taken => {}
+        Outcome::Refused => leave_to_history(),
+        Outcome::Superseded => with_state(|state| state.is_superseded = true),
+    }
+}
+
+impl State {
+    fn forget_past(&mut self) {
+        std::mem::take(&mut self.has_paused).then(|| self.recent.clear());
+    }
+
+    pub fn come_back(&mut self, is_from_cut: bool) {
+        self.copied_at = None;
+        // Unless it has been made, it waits for another cut, which looks at the files that are here.
+        let permitted = self.permitted.take();
+        self.made.extend(permitted.and_then(|(change, sign)| change.result_since(sign).map(|it| (change, it))));
+        is_from_cut.then(|| self.growing.cut_back());
+    }
+
+    fn handle(&mut self, link: Link, call: &HeldCall) -> io::Result<Step> {
+        if calls::kills_worker(call) {
+            return Ok(Step::Kills(*call));
+        }
+        let (mut by_path, write) = (PathCall::of(call), WriteCall::of(call));
+        let mut is_displaced = false;
+        for path in by_path.iter_mut().flat_map(|it| &mut it.paths) {
+            let place = super::place_of(path);
+            is_displaced |= std::mem::replace(path, place) != *path;
+        }
+        let change = match (&by_path, &write) {
+            (Some(asked), _) => Change::by_path(call, asked),
+            (_, asked) => asked.as_ref().and_then(|asked| Change::by_descriptor(call, asked)),
+        };
+        let make = |asked: Option<PathCall>| asked.filter(|_| is_displaced).map_or(Answer::Pass, |it| it.perform());
+        let made = self.made.iter().position(|(it, _)| Some(it) == change.as_ref()).map(|it| self.made.remove(it));
+        let (change, made) = made.map_or((change, None), |(change, result)| (Some(change), Some(result)));
+        let Some(change) = change.filter(|it| it.deed != Deed::Nothing) else {
+            return link.answer(call, &make(by_path)).map(|_| Step::Answered);
+        };
+        if self.is_superseded {
+            return link.answer(call, &Answer::Return(-libc::EIO as i64)).map(|_| Step::Answered);
+        }
+        let is_admitted = write.as_ref().is_some_and(|write| self.growing.admits(&change.path, write));
+        let permit = self.permitted.take_if(|(it, _)| made.is_none() && *it == change);
+        if made.is_none() && permit.is_none() && !is_admitted {
+            self.permitted = Some((change.clone(), change.sign()));
+            return Ok(Step::NeedsCut(call.thread));
+        }
+        self.forget_past();
+        for path in [&change.path].into_iter().chain(change.target()) {
+            self.recent.entry(path.clone()).or_insert_with(|| stamp_of(path));
+        }
+        let flags = by_path.as_ref().filter(|it| it.kind == Kind::Open).map_or(0, |it| it.open_flags);
+        (made.is_none() && write.is_some_and(|it| it.is_locked)).then(|| upwell_snapshot::mark_change(&change.path));
+        let answer = match made {
+            Some(result) => Change::answer_as_made(by_path, result),
+            None => make(by_path),
+        };
+        match (link.answer(call, &answer)?, answer) {
+            (true, _) => {
+                (flags & libc::O_TRUNC != 0).then(|| self.growing.begin(&change.path, PathBuf::new()));
+                self.note(call.command, &change, flags);
+            }
+            (false, Answer::Pass) => self.permitted = permit.or(self.permitted.take()),
+            (false, Answer::Return(result)) => self.made.push((change, result)),
+            (false, Answer::Give { .. }) => self.made.push((change, 0)),
+        }
+        Ok(Step::Answered)
+    }
+
+    fn note(&mut self, command: u64, change: &Change, open_flags: i32) {
+        change.note();
+        let added_bytes = match change.deed {
+            Deed::Append { size_bytes, .. } => Some(size_bytes),
+            _ => (change.deed == Deed::Make && open_flags & libc::O_APPEND != 0).then_some(0),
+        };
+        // A restored child no longer says whose it is.
+        let is_its = |(other, _): &(&u64, _)| [**other, super::RESTORED].contains(&command);
+        for touched in self.touched.iter_mut().filter(is_its).map(|(_, it)| it).chain([&mut self.news]) {
+            let target = change.target().map(|it| (it, true));
+            for (path, is_made) in [(&change.path, change.deed == Deed::Make)].into_iter().chain(target) {
+                let touch = touched.entry(path.clone()).or_insert(Touch { is_made, appended_bytes: Some(0) });
+                touch.appended_bytes = touch.appended_bytes.zip(added_bytes).map(|(earlier, added)| earlier + added);
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! With no net, no child's calls are caught either.
+
+use std::{ffi::OsString, io, os::fd::OwnedFd};
+
+pub use self::{end_task as expect_displacement, end_task as note_copy};
+pub use self::{is_linked as has_changes, supervise as settle_in};
+
+pub fn install(_launch: Vec<OsString>) {}
+pub fn come_back(_link: &OwnedFd) {}
+pub fn end_task() {}
+pub fn name_command(_command: Option<u64>) {}
+
+pub fn supervise() -> io::Result<()> {
+    Ok(())
+}
+
+pub fn is_linked() -> bool {
+    false
+}
+
+pub fn take_touched(_command: Option<u64>) -> Vec<(OsString, bool, Option<usize>)> {
+    Vec::new()
+}

@@ -1,0 +1,28 @@
+//! What the caller may have that holds its descendants' system calls.
+
+use std::os::fd::RawFd;
+use std::sync::OnceLock;
+
+pub static SUPERVISOR: OnceLock<&dyn Supervisor> = OnceLock::new();
+
+/// The first three are called during a pause. They may keep nothing that they allocate, and free nothing older.
+pub trait Supervisor: Sync {
+    /// If there is one now. Images leave it out, and a member may then have one seccomp filter more than the process.
+    fn descriptor(&self) -> Option<RawFd>;
+
+    /// For a thread that has been told to stop, and has yet to.
+    fn restart_call_of(&self, thread: i32);
+
+    /// All members have stopped. Returns whether an image of this moment would do.
+    fn agrees_to_pause(&self) -> bool;
+
+    /// Ahead of a restore that has members. The restored process is passed this descriptor after all others.
+    fn start(&self) -> Option<RawFd>;
+
+    /// In a fork that is about to become a member.
+    fn enrol(&self);
+}
+
+pub fn descriptor() -> Option<RawFd> {
+    SUPERVISOR.get()?.descriptor()
+}

@@ -1,0 +1,99 @@
+"""What a job's descendants do to files. Each change waits for a cut: see `crates/python/src/files/children`."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import os
+import shutil
+import stat
+import sys
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from upwell import _native
+from upwell._native import ChildChanges, OwnFiles
+from upwell._recording import unrecorded
+from upwell._worker.inputs import disks, owned
+
+_SUPERVISOR = """import _imp, sys, _frozen_importlib as it
+spec = it.ModuleSpec("_native", None, origin=sys.argv[1])
+_imp.exec_dynamic(module := _imp.create_dynamic(spec))
+module.ChildChanges.supervise()
+sys.modules["posix"]._exit(0)"""
+
+_numbers = itertools.count(1)
+
+
+class Touch(NamedTuple):
+    is_made: bool
+    appended_bytes: int | None
+    """None if anything else was done to what is in the file."""
+
+
+def install() -> None:
+    ChildChanges.install([sys.executable, "-ISc", _SUPERVISOR, _native.__file__])
+
+
+class Command:
+    """Follows the processes of one."""
+
+    def __init__(self) -> None:
+        self._number: int | None = None
+
+    @contextlib.contextmanager
+    def starting(self) -> Iterator[None]:
+        self._number = self._number or next(_numbers)
+        ChildChanges.name_command(self._number)
+        try:
+            yield
+        finally:
+            ChildChanges.name_command(None)
+
+    def end(self) -> dict[str, Touch]:
+        number, self._number = self._number, None
+        return {it[0]: Touch(*it[1:]) for it in ChildChanges.take_touched(number)} if number else {}
+
+    __del__ = end
+
+
+def may_gain_rights(words: Iterable[str]) -> bool:
+    """Whether any names a program such as `sudo`. One whose calls were caught would be denied them."""
+    for program in filter(None, map(shutil.which, words)) if os.geteuid() else ():
+        with contextlib.suppress(OSError):
+            if os.stat(program).st_mode & (stat.S_ISUID | stat.S_ISGID) or program.startswith("/snap/"):
+                return True
+            if "security.capability" in os.listxattr(program):
+                return True
+    return False
+
+
+def note_logs() -> None:
+    """Ahead of a checkpoint, which must know the files that the job has only appended to."""
+    for path, is_made, appended_bytes in ChildChanges.take_touched(None):
+        if appended_bytes is None:
+            owned.appended.pop(path, None)
+        elif is_made or path in owned.appended:
+            owned.appended[path] = (0 if is_made else owned.appended[path]) + appended_bytes
+            owned.note_use()
+
+
+def make_room(path: str, *, is_made: bool = False) -> None:
+    """For a child that is run again, since what it did to this path has been lost with a disk."""
+    with unrecorded():
+        if not disks.is_folder(path):
+            owned.make_room(path, keeps_contents=not is_made)
+
+
+@contextlib.contextmanager
+def sparing_logs(logs: Iterable[str]) -> Iterator[None]:
+    """For a command that is run again. What it had appended to these is not added to another's."""
+    already = set(owned.displaced)
+    try:
+        yield
+    finally:
+        for place in {disks.place_of(path) for path in logs} & owned.displaced.keys() - already:
+            owned.rebuilt.discard(hidden := owned.displaced.pop(place))
+            with unrecorded(), contextlib.suppress(FileNotFoundError):
+                os.remove(hidden)
+        OwnFiles.set_displaced(owned.displaced)
