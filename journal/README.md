@@ -29,7 +29,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
-[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [recomputing without a storm](recovery-lane.md)
+[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [recomputing without a storm](recovery-lane.md)
 
 **Scheduling.** [Who runs next](who-runs-next.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
@@ -151,7 +151,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F356](bugs/F356-socket-lost-its-mode.md) · [F510](bugs/F510-wandb-run-is-left-empty.md): a Unix socket that a replay bound again lost its mode. **Still open, in whole or in part.**
 - [F358](bugs/F358-many-files-made-children-repeat.md): the children of a task with many open files appended twice.
 - [F480](bugs/F480-native-change-ahead-of-the-log.md): native code changed the outside ahead of the log.
-- [F570](bugs/F570-replay-wrote-to-anothers-file.md): a replay wrote to another machine's own file. **Still open, in whole or in part.**
+- [F570](bugs/F570-replay-wrote-to-anothers-file.md): a replay wrote to another machine's own file.
+- [F865](bugs/F865-commands-appended-twice.md): a task that appended by commands added rows twice.
 - [F571](bugs/F571-images-copied-a-shared-log.md): each image had a copy of a log that others shared.
 - [F572](bugs/F572-bind-mounts-look-alike.md): a job's files were not put back on another bind mount of the same file system.
 - [F600](bugs/F600-own-folder-and-a-shared-file.md): a task with a folder on a lost disk adds an episode twice.

@@ -13,4 +13,6 @@ Removals, moves, copies and SQL were made again in the same way.
 
 **Cost.** The lines that a job had added to another's log on the lost disk are on no machine.
 
-**Still open.** A command or a pool's work that is run again writes where it will (`commands/replayed_command_writes_anothers_file.py`). To leave it out where its file is taken would break a task that overwrites a stale scratch file and then reads it.
+**Commands and pools.** One that was run again wrote where it would. To leave it out where its file is taken would break a task that overwrites a stale scratch file and then reads it.
+Now that [its calls are caught](../child-changes.md), the log has each path that it changed. Those are displaced before it runs again, and the worker makes its calls on them
+(`replayed_command_writes_anothers_file.py`, `replayed_pool_writes_anothers_file.py`).

@@ -1,0 +1,43 @@
+# A cut ahead of each change that a child makes
+
+**Problem.** Nothing saw a child's system calls. So a running child was started again and repeated its writes ([F11](bugs/F11-children-run-again.md), [F85](bugs/F85-children-that-share-a-queue.md)),
+and its files were guessed from its arguments ([K671](bugs/K671-what-a-tree-leaves-out.md), [F570](bugs/F570-replay-wrote-to-anothers-file.md), [F865](bugs/F865-commands-appended-twice.md)).
+
+## Options
+
+All but the chosen were weighed on paper.
+
+| Question | Not chosen | Chosen |
+|---|---|---|
+| How are calls caught? | The net passes to no child. A preloaded library misses static programs. `ptrace` stops at every call, and a snapshot needs it for itself | A seccomp filter that notifies. The net has each new process put it on before its first instruction |
+| Who listens? | The worker. Once it had gone, each write of a daemon that it had left would fail with `ENOSYS` | A supervisor, which lasts as long as any filter does, and lets writes to pipes through by itself |
+| What makes a change happen once? | A tape, as for native code. The child's reads, clocks and races would have to be on it too | A cut that holds the child in its call. Only that call is in doubt, and it is looked for |
+| Who makes the change? | The worker, which has other rights, another umask and no such descriptor | The child, unless its path is displaced or the change is found to have been made |
+| May a signal cut a held call short? | Yes, as by default. `mkdir` would then fail with `EINTR` for as long as a cut takes | No. `ptrace` cannot stop it either then, so the supervisor answers `ERESTARTNOINTR` to a thread that is being stopped |
+
+The worker looks at a call and answers it while no pause can begin. So no cut has a child ahead of a call whose permit has been used up.
+
+**A growing file needs one cut.** What is written beyond the size that it had at the last pause is taken off at a restore, unless another process has added more.
+To do the same for new files in a child's own new folder would make `tar x` cheap. It was not built: a consumer that had taken such a file would be given it twice.
+
+## Wrong guesses
+
+- **That the thread could settle the call in doubt when it next ran.** A restored process may take a cut first, which noted the file's size anew. A pool then added a row twice in about half of its runs.
+- **That children seldom hold what a cut declines.** `rm -r` is always in the middle of a listing. Each of its removals waited 4 s for 64 tries, and a script took 140 s where it now takes 19. Listings, locks and files that are both read and written are now held.
+- **That a process which is no descendant must be a leftover.** The supervisor killed a living worker's `sleep &`.
+
+## What it costs
+
+One run each, in seconds, on one node of a machine at a load of 100 to 180.
+
+| A task that runs | Before | Now |
+|---|---|---|
+| `true`, as its worker's first command | 0.05 | 0.06 |
+| `echo a > f` | 0.07 | 1.8 |
+| 100 appends | 0.09 | 4.3 |
+| 10,000 writes to a new file | 0.7 | 4.1 |
+| 10,000 writes to a pipe | 0.07 | 0.3 |
+| `cp -r` of about 90 files | 0.2 | 17 |
+| `gcc` on one line | 0.8 | 2.2 |
+
+Without root a filter needs `no_new_privs`, so `sudo` inside a script fails. A signal that comes in the instant before the supervisor has taken a call can still give `EINTR`.
