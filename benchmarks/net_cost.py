@@ -22,10 +22,11 @@ from collections.abc import Callable
 import upwell
 
 Step = Callable[[], object]
+MANNERS = "without", "with", "traced"
 ROUNDS, ROUND_S = 9, 0.05
 
 
-def refuse_the_net() -> None:
+def refuse_dispatch() -> None:
     """By seccomp, for this process and its children: the `prctl` gives `EINVAL`, as in an old kernel."""
     load, unless_equal, answer = 0x20, 0x15, 0x06
     steps = [(load, 0, 0, 0), (unless_equal, 0, 3, 157), (load, 0, 0, 16), (unless_equal, 0, 1, 59)]
@@ -142,17 +143,19 @@ class Timer:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--only", choices=["with", "without"], help=argparse.SUPPRESS)
+    parser.add_argument("--only", choices=MANNERS, help=argparse.SUPPRESS)
     if only := parser.parse_args().only:
         if only == "without":
-            refuse_the_net()
+            os.environ["UPWELL_NET"] = "off"
+        elif only == "traced":
+            refuse_dispatch()
         with upwell.init(num_cpus=1), tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
             return print(json.dumps([upwell.get(Timer.remote().step_us.remote(case, folder)) for case in CASES]))
     command = [sys.executable, "-m", "benchmarks.net_cost", "--only"]
-    runs = (subprocess.run([*command, it], check=True, capture_output=True).stdout for it in ("without", "with"))
-    print(f"{'µs a step':20}{'no net':>10}{'net':>10}")
-    for case, without_us, with_us in zip(CASES, *map(json.loads, runs), strict=True):
-        print(f"{case.__name__:20}{without_us:10.2f}{with_us:10.2f}")
+    runs = (subprocess.run([*command, it], check=True, capture_output=True).stdout for it in MANNERS)
+    print(f"{'µs a step':20}{'no net':>10}{'net':>10}{'traced':>10}")
+    for case, *times_us in zip(CASES, *map(json.loads, runs), strict=True):
+        print(f"{case.__name__:20}" + "".join(f"{it:10.2f}" for it in times_us))
 
 
 if __name__ == "__main__":

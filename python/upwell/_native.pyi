@@ -675,6 +675,10 @@ class Noise:
         """For the template, ahead of `watch`. It raises `OSError` where there can be none: see `crates/interpose`."""
 
     @staticmethod
+    def await_tracer() -> None:
+        """For a worker that has connected, in case only its node can catch its calls."""
+
+    @staticmethod
     def start_net() -> None:
         """For a new worker's main thread. It does nothing unless the template was prepared."""
 

@@ -19,6 +19,7 @@ mod sys;
 mod table;
 mod thread;
 mod threads;
+mod tracer;
 mod trap;
 mod vdso;
 
@@ -35,14 +36,38 @@ pub use self::postponed::{POSTPONED_SIGNAL, admit_postponed_signals, has_postpon
 pub use self::sys::read_memory;
 pub use self::table::name_of;
 use self::thread::Thread;
+pub use self::tracer::trace;
 use crate::Excuse;
 
 static IS_PREPARED: AtomicBool = AtomicBool::new(false);
 static IS_UP: AtomicBool = AtomicBool::new(false);
 
-/// Why no process on this machine could have a net. Call it only from a thread that has none.
+/// Whether it takes a tracer, or why there can be no net. First call it from a thread that has none.
+fn means() -> Result<bool, &'static str> {
+    static MEANS: std::sync::OnceLock<Result<bool, &str>> = std::sync::OnceLock::new();
+    *MEANS.get_or_init(|| match () {
+        () if std::env::var_os("UPWELL_NET").is_some_and(|it| it == "off") => Err("UPWELL_NET is off"),
+        () if stubs::dispatch_off() => Ok(false),
+        () if tracer::is_allowed() => Ok(true),
+        () => Err("the kernel refuses both syscall user dispatch, which Linux has had since 5.11, and ptrace"),
+    })
+}
+
+/// Why no process on this machine could have a net.
 pub fn obstacle() -> Option<&'static str> {
-    (!stubs::dispatch_off()).then_some("the kernel refuses syscall user dispatch, which Linux has had since 5.11")
+    means().err()
+}
+
+/// Whether an ancestor must [`trace`] each process that is to have a net.
+pub fn needs_tracer() -> bool {
+    means() == Ok(true)
+}
+
+/// Call it ahead of [`start`]. It does not return until that has begun.
+pub fn await_tracer() {
+    while needs_tracer() && !stubs::dispatch_off() {
+        std::thread::sleep(std::time::Duration::from_micros(200));
+    }
 }
 
 /// Does what forks of this process can share. It must have one thread, and have rebound none of the C library's names.
@@ -70,7 +95,7 @@ pub fn prepare(interpreter: usize, installed: &[&[u8]]) -> io::Result<()> {
 
 /// Catches the calls of this thread and of all that it starts, if the process has been prepared.
 pub fn start() {
-    if IS_PREPARED.load(SeqCst) && !IS_UP.swap(true, SeqCst) {
+    if IS_PREPARED.load(SeqCst) && !is_up() && stubs::dispatch_off() && !IS_UP.swap(true, SeqCst) {
         (0..3).for_each(mark_as_output);
         signals::adopt_actions();
         Thread::current().begin(false, false);

@@ -12,7 +12,9 @@ use crate::hooks::{OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
 /// In a signal's details.
-const OF_DISPATCH: c_int = 2;
+pub const OF_DISPATCH: c_int = 2;
+/// The [tracer](super::tracer) sends this in the place of a signal that has cut a wait short for nothing.
+pub const OF_IGNORED_SIGNAL: c_int = -100;
 const REWRITTEN_PATH_BYTES: usize = 256;
 pub const ARGUMENTS: [c_int; 6] = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9];
 
@@ -26,7 +28,9 @@ enum Outcome {
 pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel gives the context.
     let context = unsafe { &mut *context.cast::<libc::ucontext_t>() };
-    if info.si_code != OF_DISPATCH {
+    if info.si_code == OF_IGNORED_SIGNAL {
+        return interruptions::resume_wait(context);
+    } else if info.si_code != OF_DISPATCH {
         return signals::pass_on(signal, info, context);
     }
     let register = |name: c_int| context.uc_mcontext.gregs[name as usize];

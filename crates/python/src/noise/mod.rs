@@ -122,6 +122,11 @@ impl Noise {
     }
 
     #[staticmethod]
+    fn await_tracer() {
+        upwell_interpose::await_tracer();
+    }
+
+    #[staticmethod]
     fn start_net() {
         net::start();
     }
