@@ -675,6 +675,10 @@ class Noise:
         """For the template, ahead of `watch`. It raises `OSError` where there can be none: see `crates/interpose`."""
 
     @staticmethod
+    def take_for_draw() -> bool:
+        """Whether there is any that is unsaved. If so, the saves of changes take cuts along from now on."""
+
+    @staticmethod
     def await_tracer() -> None:
         """For a worker that has connected, in case only its node can catch its calls."""
 

@@ -227,6 +227,11 @@ impl Noise {
     }
 
     #[staticmethod]
+    fn take_for_draw() -> bool {
+        output_gate::take_noise_for_draw()
+    }
+
+    #[staticmethod]
     fn is_noted() -> bool {
         is_noted()
     }

@@ -28,6 +28,11 @@ pub fn has_drawn() -> bool {
     HAS_DRAWN.load(SeqCst)
 }
 
+/// For a request, which may hold an address or an unrecorded time as well. Returns whether there is any such noise.
+pub fn take_noise_for_draw() -> bool {
+    super::is_noted().then(|| HAS_DRAWN.store(true, SeqCst)).is_some()
+}
+
 /// For whoever is about to save the process, or has no more need to.
 pub fn take_draw() -> bool {
     has_drawn() && HAS_DRAWN.swap(false, SeqCst)

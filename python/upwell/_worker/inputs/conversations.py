@@ -25,7 +25,7 @@ from select import POLLIN, POLLOUT
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._native import Performer, Recorder
+from upwell._native import Noise, Performer, Recorder
 from upwell._process import attached, process, thread
 from upwell._recording import excused, recall, record, site_of, with_excused_methods
 from upwell._worker.inputs import branches, datagrams, entropy, outside, repeats, responses, sites
@@ -223,6 +223,7 @@ class _Replay(_Conversation):
 
     def give_up(self, sock: Any) -> None:
         """It has said something else, so it must have been another conversation."""
+        repeats.turn_to_reserve()
         del _open[id(sock)]
         timeout, position, wire = sock.gettimeout(), 0, _raw
         sock.settimeout(timeout or _PATIENCE_S)
@@ -380,7 +381,7 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     if may_die_too(str(host)):
         return _raw.connect(sock, address)
     if past and not recall(site ^ _WAS_SILENT):
-        repeats.allow(f"a connection to {f'{host}:{address[1]}' if isinstance(address, tuple) else address}")
+        repeats.allow(f"a connection to {repeats.name_of(address)}")
     outside.save_news(only_reads=True)
     _open[id(sock)] = _Conversation(functools.partial(_log, request, site), site)
     try:
@@ -407,6 +408,7 @@ def _log(request: Request, site: int, entry: Any) -> None:
     """One that has only connected may have been waiting for a server to start."""
     if any(it.sent_bytes or isinstance(it.content, bytes | Exception) for it in entry[0]):
         request.end(entry)
+        Noise.take_for_draw()
         outside.save()
     else:
         record(site ^ _WAS_SILENT, None)
@@ -548,7 +550,7 @@ def follow(cls: Any) -> None:
                     it.close(self)
             finally:
                 excused(real)(self)
-            if self in _unfollowed:
+            if self in _unfollowed or datagrams.end_conversation(self):
                 _unfollowed.discard(self)
                 after_unlogged(sys._getframe())
 

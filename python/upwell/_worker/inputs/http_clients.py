@@ -53,7 +53,8 @@ class _Exchange:
         self.error: Exception | None = None
         """Of the earlier attempt."""
         is_watched = self._is_change and self._request is not None
-        was_begun = is_watched and repeats.was_begun(self._site)
+        place = site_of(sites.at(frame, "http"), method, str(url))  # A replay may come to another body.
+        was_begun = is_watched and repeats.was_begun(place)
         if self._request and self._request.is_logged:
             (self.sent,) = (rest and recall(self._site ^ _SENT)) or (None,)
             try:
@@ -63,10 +64,11 @@ class _Exchange:
             self._request = None
         if not self.past and not self.error:
             if was_begun:
+                repeats.turn_to_reserve()
                 with self.failing():
                     repeats.allow(f"a {method} request to {getattr(url, 'host', 'a server')}")
             elif is_watched:
-                repeats.note_begun(self._site)
+                repeats.note_begun(place)
             outside.save_news(only_reads=not self._is_change)
 
     def _begin(self) -> Request:

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from upwell._interface import decode
+from upwell._native import Noise, Recorder
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of
 from upwell._worker.inputs import outside
@@ -23,8 +24,19 @@ def was_begun(site: int) -> bool:
 
 
 def note_begun(site: int) -> None:
-    """A save must follow, ahead of the deed."""
+    """A save must follow, ahead of the deed. That takes a cut along if the deed may show noise."""
+    Noise.take_for_draw()
     record(site_of("begun", site), None)
+
+
+def turn_to_reserve() -> None:
+    """For a replay that has said something else than the log has. If noise may be why, a cut knows better."""
+    if Recorder.has_changes_ahead() and Noise.take_for_draw():
+        outside.save(is_done=False)
+
+
+def name_of(address: Any) -> str:
+    return f"{address[0]}:{address[1]}" if isinstance(address, tuple) else str(address)
 
 
 def allow(what: str) -> None:

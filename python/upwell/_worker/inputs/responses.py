@@ -75,6 +75,7 @@ class _Exchange:
         """It is about to be sent."""
         doubt, self.doubt = self.doubt, None
         if doubt:
+            repeats.turn_to_reserve()
             repeats.allow(doubt)
 
 
