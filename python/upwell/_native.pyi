@@ -679,6 +679,10 @@ class Noise:
         """Whether there is any that is unsaved. If so, the saves of changes take cuts along from now on."""
 
     @staticmethod
+    def has_new_draw() -> bool:
+        """Whether native code has drawn entropy since the last logged change."""
+
+    @staticmethod
     def await_tracer() -> None:
         """For a worker that has connected, in case only its node can catch its calls."""
 

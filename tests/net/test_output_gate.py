@@ -22,6 +22,10 @@ def by_python(native, folder):
     os.mkdir(folder / str(native.draw()))
 
 
+def by_pythons_file(native, folder):
+    (folder / str(native.draw())).write_text("x")
+
+
 def in_thread(native, folder):
     native.change_in_thread()
 

@@ -59,9 +59,9 @@ pub enum Effect {
 pub enum Output {
     /// Only that the process has come so far, or what is printed, or what a replay would write afresh.
     Repeatable,
-    /// Anything, by a pipe, a socket, a signal or a device.
+    /// Anything, by a descriptor or a signal. Writes to files are the [`Observer`]'s to cover.
     Message,
-    /// Anything, by a file or a new process.
+    /// Anything, by a file's name or attributes, or by a new process.
     Lasting,
 }
 

@@ -230,7 +230,10 @@ pub fn draws_entropy(call: &Syscall) -> bool {
         kind => kind == S_IFREG && status.st_size == 0 && is_uuid(&status),
     };
     let is_read = [SYS_read, SYS_readv, SYS_pread64].contains(&call.number);
-    call.number == SYS_getrandom || (is_read && status_of(call.arguments[0]).is_some_and(is_source))
+    // So glibc draws for `malloc`, and for a temporary name, which counts only once a file has it.
+    let is_c_librarys = call.arguments[1..3] == [size_of::<u64>(), GRND_NONBLOCK as usize]
+        && super::libraries::is_c_librarys_own(call.caller);
+    (call.number == SYS_getrandom && !is_c_librarys) || (is_read && status_of(call.arguments[0]).is_some_and(is_source))
 }
 
 fn status_at(folder: usize, path: usize) -> Option<stat> {

@@ -51,15 +51,20 @@ pub fn changes_metadata(call: &Syscall) -> bool {
     CALLS.contains(&call.number)
 }
 
+/// glibc draws a name for each that it makes, and none outlives its machine.
+fn names_semaphore(call: &Syscall) -> bool {
+    const PREFIX: [u8; 13] = *b"/dev/shm/sem.";
+    let (mut start, by_name) = ([0; PREFIX.len()], [SYS_link, SYS_unlink].contains(&call.number));
+    let path = begun_file(call).map(|(_, path)| path).or(by_name.then_some(call.arguments[0]));
+    path.is_some_and(|path| super::read_memory(path, &mut start) > 0 && start == PREFIX)
+}
+
 pub fn output_of(call: &Syscall) -> Output {
     if let Some(descriptor) = written_descriptor(call) {
-        return match () {
-            () if descriptors::is_accounted_for(descriptor as c_int) => Output::Repeatable,
-            () if descriptors::is_file(descriptor) == Some(true) => Output::Lasting,
-            () => Output::Message,
-        };
+        return if descriptors::is_accounted_for(descriptor as c_int) { Output::Repeatable } else { Output::Message };
     }
     match call.number {
+        _ if names_semaphore(call) => Output::Message,
         _ if begun_file(call).is_some() || changes_metadata(call) => Output::Lasting,
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Output::Lasting,
         SYS_read | SYS_readv | SYS_preadv2 | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg | SYS_accept | SYS_accept4

@@ -40,7 +40,12 @@ impl Change {
         let argument = match kind {
             ByPath::Open { flags } if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => arguments.first(),
             ByPath::Remove | ByPath::Move => arguments.first(),
-            ByPath::Make => arguments.last(),
+            // A link that rests on no draw is left to be made again, since programs mark their first attempt by one.
+            ByPath::Make
+                if [SYS_mkdir, SYS_mkdirat].contains(&call.number) || crate::noise::output_gate::has_drawn() =>
+            {
+                arguments.last()
+            }
             _ => None,
         };
         let is_in_vain = |path: &PathBuf| {

@@ -81,6 +81,11 @@ fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Opt
     if matches!(kind, ByPath::Open { flags } if flags & libc::O_TRUNC != 0) {
         native::spare_anothers(given, arguments[0]);
     }
+    if matches!(kind, ByPath::Open { flags } if flags & !libc::O_CLOEXEC == libc::O_RDWR | libc::O_CREAT | libc::O_EXCL)
+        && arguments[0].absolute(given).is_some_and(|path| native::is_for_tape(&path))
+    {
+        crate::noise::output_gate::note_draw(); // `mkstemp` makes its name of an address.
+    }
     if displaced::has_any() {
         for (argument, place) in arguments.iter().zip(&mut places) {
             *place = argument.absolute(given).and_then(displaced::find).map(|it| calls::c_string(&it));

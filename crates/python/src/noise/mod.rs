@@ -232,6 +232,11 @@ impl Noise {
     }
 
     #[staticmethod]
+    fn has_new_draw() -> bool {
+        output_gate::has_new_draw()
+    }
+
+    #[staticmethod]
     fn is_noted() -> bool {
         is_noted()
     }

@@ -15,12 +15,18 @@ use crate::inputs;
 
 /// There has been one that neither a cut nor an image is sure to hold.
 static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
+/// No logged change has followed that yet.
+static IS_DRAW_NEW: AtomicBool = AtomicBool::new(false);
+
+pub fn note_draw() {
+    [&HAS_DRAWN, &IS_DRAW_NEW].iter().for_each(|flag| flag.store(true, SeqCst));
+}
 
 /// Gathers what the stubs and the net have seen.
 pub fn look_for_draws() {
     let (is_noisy, has_drawn) = draws::take();
     is_noisy.then(|| super::IS_NOTED.store(true, SeqCst));
-    (has_drawn | upwell_interpose::take_draw()).then(|| HAS_DRAWN.store(true, SeqCst));
+    (has_drawn | upwell_interpose::take_draw()).then(note_draw);
 }
 
 pub fn has_drawn() -> bool {
@@ -28,9 +34,14 @@ pub fn has_drawn() -> bool {
     HAS_DRAWN.load(SeqCst)
 }
 
+/// If so, even a change that could be made twice needs a save.
+pub fn has_new_draw() -> bool {
+    has_drawn() && IS_DRAW_NEW.load(SeqCst)
+}
+
 /// For a request, which may hold an address or an unrecorded time as well. Returns whether there is any such noise.
 pub fn take_noise_for_draw() -> bool {
-    super::is_noted().then(|| HAS_DRAWN.store(true, SeqCst)).is_some()
+    super::is_noted().then(note_draw).is_some()
 }
 
 /// For whoever is about to save the process, or has no more need to.
@@ -62,6 +73,7 @@ pub fn prepare_logged_change() {
     let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return };
     let recorder = upwell_client::Recorder(Some(session));
     if has_drawn() && recorder.is_recording() {
+        IS_DRAW_NEW.store(false, SeqCst);
         _ = recorder.has_changes_ahead().then(|| Performer(session).report_doubt());
         cutting::is_possible().then(|| cutting::without_interpreter(cutting::begin));
     }

@@ -233,6 +233,7 @@ def save_news(path: str | None = None, *, only_reads: bool = False) -> None:
         (here.strand and here.strand.is_background)
         or (Recorder.usage() or (1,))[0]
         or CoveredChanges.has_untaped_reads()
+        or (Noise.has_new_draw() and not only_reads)
     ):
         save(path, is_done=False, follows_up=only_reads)
 
