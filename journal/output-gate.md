@@ -25,6 +25,9 @@ A cut that holds a connection is [kept in reserve](reserve-cuts.md), and the job
 as of one that logs in to a database and then appends to its log. So a logged change keeps the reserve, and the replay turns to it when it comes to a new change while logged ones lie ahead.
 An unlogged one leaves a replay nothing to compare, so its job keeps to its cuts.
 
+At first glibc's own draws counted, and it draws a name for each semaphore. So an actor with `multiprocessing` took cuts for life, and a step of `AsyncVectorEnv` went from 110 ms to 850. A file from `mkstemp` counts instead.
+And each native link had a cut, so programs that mark their first attempt by one never got past it.
+
 To count every unrecorded input as a draw was weighed, and not run: nearly each native writer first looks at a folder.
 
 ## Handlers of signals

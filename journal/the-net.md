@@ -96,3 +96,26 @@ Some see what no system call shows: a pool of entropy that is used, and `std::ra
 `getpid` is not virtual. A former PID is translated in each call that takes one. But OpenSSL asks for the PID to know when to seed itself again, and two restores of one image might then draw the same keys.
 
 CPython's `test_signal`, `test_threading`, `test_subprocess` and `test_os` pass under the net, and so do a Go runtime and a JVM (`tests/net/test_trap.py`). No other kernel, C library or processor has been tried.
+
+## Where the kernel has no dispatch
+
+Kernels before 5.11 are common on clusters, and their nodes had no net. So they recorded no native clock, let a cut [interrupt native waits](bugs/R511-cut-interrupts-a-poll.md), and had no [output gate](output-gate.md).
+
+| Option | Why not |
+|---|---|
+| Mend each gap by itself | Every later use of the net would be one more |
+| A seccomp filter that traps | It has no selector, and kills each child after its `exec` |
+| Rewrite the C library's `syscall` instructions | It misses bare calls, and needs a disassembler |
+| **The node emulates dispatch by `ptrace`** | Chosen: nothing in the worker changes |
+
+Only the last was built (`x86_64/tracer.rs`). A thread of the node serves each worker. A traced thread is woken even by a signal that it ignores, so a child's end would have cut `epoll_wait` short. The tracer has such a wait resumed.
+
+| µs of the worker's processor time, one run at a load of 90 | No net | Dispatch | Traced |
+|---|---|---|---|
+| A harmless call | 0.2 | 2.8 | 19 |
+| A call on a file | 1.4 | 8.3 | 81 |
+| MuJoCo's cheetah | 42 | 39 | 57 |
+| h5py | 210 | 514 | 1,399 |
+| A SQLite commit in memory | 90 | 322 | 2,005 |
+
+That leaves out the tracer's own time. NumPy, PyTorch and CartPole were within the noise. The refusal was a seccomp filter on Linux 7.3: no old kernel and no gVisor has been tried.

@@ -35,7 +35,7 @@ A task that sent its metrics so sent them all again. Each is now logged, and a r
 since it may be waiting for their answers. The test is `test_a_datagram_is_sent_again_only_by_a_replay_that_waits_for_an_answer`. No save is waited for, so the last few before a machine's death
 may come twice, as any datagram may.
 
-## Still open
+## What was open, or could not be followed
 
 What was sent on a socket that was open at the death is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. No engine can know better. Take two servers that answer `done` to each line. One moves a robot.
 The other sets up a simulation that ends with its connection. The bytes are the same, and before the next line the first must be sent none of the old ones, and the second all of them.
@@ -49,3 +49,10 @@ With TLS, so is one that does not block, as asyncio's does not, or that uses `pe
 
 **One that cannot be followed** is now saved for as it is closed: by a savepoint, or by a cut if other threads run (`socket_of_two_threads_is_closed_just_before.py`). A task's first took 0.5 s on a busy machine.
 A task whose request has an unrecorded time in its body goes on from [its reserve](../reserve-cuts.md). That leaves the datagrams, and such a request of a plain actor's call.
+
+**A socket that listens for datagrams** is now treated as a connection is. The process is saved as it is closed. One that was open was under way, by the same two servers as above, which know their client by its port.
+A socket that only sends is held back even beside one that asks. Questions to port 53 are simply asked again. To log the answers too was weighed: a replay would then wait for ever on a subscription that its new port had never made.
+
+**A request that may show noise** now takes a cut along with its saves. A replay that comes to another body turns to that. If nothing was noticed, or no cut could be had, it is sent again as one that was under way, with the warning or the error.
+
+The tests are in `tests/recovery/test_messages.py`.

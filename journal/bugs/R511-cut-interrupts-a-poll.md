@@ -17,4 +17,5 @@ The handler decides, and not the stub, since only it knows whether one of the pr
 
 **Cost.** Two more traps for each `poll` or sleep, about 4 µs by the cost of one, and a `clock_gettime` for each read or write. Not measured.
 
-**Still open** where the kernel refuses the net. Nothing then knows when a wait began, or could put a changed register back.
+**Where the kernel has no dispatch** the node now [traces its workers](../the-net.md#where-the-kernel-has-no-dispatch), with the same result (`tests/net/test_refused.py`).
+With no net at all, nothing knows when a wait began.
