@@ -18,7 +18,7 @@ from upwell._native import Recorder
 from upwell._process import process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, entropy, outside, relay, repeats, responses, sites
+from upwell._worker.inputs import branches, entropy, outside, relay, repeats, responses, resumed_bodies, sites
 from upwell._worker.inputs.outside import Request, Summary
 
 _EXTENSIONS = "http_version", "reason_phrase"
@@ -34,12 +34,18 @@ def install() -> None:
     when_imported("aiohappyeyeballs", _defer_connecting)
 
 
+def _change_by(method: str, url: object) -> str | None:
+    """What to call a request, unless it is safe to repeat."""
+    return None if method in responses.SAFE_METHODS else f"a {method} request to {getattr(url, 'host', 'a server')}"
+
+
 class _Exchange:
     def __init__(
         self, frame: Any, method: str, url: object, headers: object, checksum: int, rest: _Upload | None = None
     ) -> None:
         """Headers may hold a secret that is not recorded, so only a request that can be repeated is known by them."""
         self._is_change, self._branch = method not in responses.SAFE_METHODS, Recorder.branch()
+        self.change = _change_by(method, url)
         what = method, str(url), checksum, self._is_change or headers
         self._site, self._rest = site_of(sites.at(frame, "http"), what), rest
         self._request: Request | None = frame and self._begin()
@@ -66,7 +72,7 @@ class _Exchange:
             if was_begun:
                 repeats.turn_to_reserve()
                 with self.failing():
-                    repeats.allow(f"a {method} request to {getattr(url, 'host', 'a server')}")
+                    repeats.allow(str(self.change))
             elif is_watched:
                 repeats.note_begun(place)
             outside.save_news(only_reads=not self._is_change)
@@ -362,11 +368,12 @@ def _adapt_httpx(httpx: Any) -> None:
             self._exchange, self._live, self._ask = exchange, live, ask
             self._pieces: Any = None
             self._skipped = Summary(0, 0)
+            self._across_restore = repeats.AcrossRestore(exchange.change, bool(ask))
 
         def _take_over(self, response: Any) -> None:
-            assert self._exchange.past
-            self._live = response and response.stream
-            if not response or response.status_code != self._exchange.past[0][0]:
+            self._live, self._pieces, self._skipped = response and response.stream, None, Summary(0, 0)
+            status, *_ = self._exchange.past[0] if self._exchange.past else self._exchange.head
+            if not response or response.status_code != status:
                 raise self._lost()
 
         def _lost(self) -> Any:
@@ -385,20 +392,26 @@ def _adapt_httpx(httpx: Any) -> None:
             return new
 
         def _read(self) -> bytes | None:
-            if not self._live:
-                self._take_over(self._ask and self._ask())
-            self._pieces = self._pieces or iter(self._live)
-            while (piece := self._past_logged(next(self._pieces, None))) == b"":
-                pass
-            return piece
+            while True:
+                with self._across_restore:
+                    if not self._live:
+                        self._take_over(self._ask and self._ask())
+                    self._pieces = self._pieces or iter(self._live)
+                    while (piece := self._past_logged(next(self._pieces, None))) == b"":
+                        pass
+                    return piece
+                self._live = None
 
         async def _read_async(self) -> bytes | None:
-            if not self._live:
-                self._take_over(self._ask and await self._ask())
-            self._pieces = self._pieces or aiter(self._live)
-            while (piece := self._past_logged(await anext(self._pieces, None))) == b"":
-                pass
-            return piece
+            while True:
+                with self._across_restore:
+                    if not self._live:
+                        self._take_over(self._ask and await self._ask())
+                    self._pieces = self._pieces or aiter(self._live)
+                    while (piece := self._past_logged(await anext(self._pieces, None))) == b"":
+                        pass
+                    return piece
+                self._live = None
 
         def __iter__(self) -> Iterator[bytes]:
             while True:
@@ -468,25 +481,24 @@ def _adapt_httpx(httpx: Any) -> None:
             status, headers, extensions = exchange.past[0]
             return httpx.Response(status, headers=headers, stream=Stream(exchange, None, ask), extensions=extensions)
         extensions = {name: value for name, value in live.extensions.items() if name in _EXTENSIONS}
-        exchange.head, live.stream = (live.status_code, live.headers.raw, extensions), Stream(exchange, live.stream)
+        exchange.head = live.status_code, live.headers.raw, extensions
+        live.stream = Stream(exchange, live.stream, ask)
         exchange.log_head()
         return live
-
-    def terms(request: Any, upload: _Upload) -> tuple[str | None, bool]:
-        is_safe = request.method in responses.SAFE_METHODS
-        return None if is_safe else f"a {request.method} request to {request.url.host}", upload.has_ended
 
     def handle(self: Any, request: Any) -> Any:
         if not (asker := outside.asker()) or not _is_logged(request.url.host, request.headers):
             return real(self, request)
         (upload := _Upload(request.stream)).read_ahead()
+        ask = upload.has_ended and functools.partial(real, self, request)
         if (exchange := begin(asker[0], request, upload)).past or exchange.error:
-            ask = upload.has_ended and functools.partial(real, self, request)
             upload.skip(exchange.sent or upload.state())
             return respond(exchange, ask=ask)
         with exchange.failing(), unrecorded(), body_as(request, None if upload.has_ended else upload):
-            response = repeats.across_restores(functools.partial(real, self, request), *terms(request, upload))
-        return respond(exchange, response)
+            response = repeats.across_restores(
+                functools.partial(real, self, request), exchange.change, upload.has_ended
+            )
+        return respond(exchange, response, ask)
 
     async def handle_async(self: Any, request: Any) -> Any:
         async def fetch(body: Any = None) -> Any:
@@ -503,15 +515,15 @@ def _adapt_httpx(httpx: Any) -> None:
             return await real_async(self, request)
         await (upload := _Upload(request.stream)).read_ahead_async()
         exchange = begin(asker and asker[0], request, upload)
+        ask = upload.has_ended and fetch
         if exchange.past or exchange.error:
-            ask = upload.has_ended and fetch
             if exchange.sent:
                 await upload.skip_async(exchange.sent)
             return respond(exchange, await _live(None), ask)
         with exchange.failing():
             while True:
-                with repeats.AcrossRestore(*terms(request, upload)):
-                    return respond(exchange, await (_live(fetch) if upload.has_ended else upload.feed(fetch)))
+                with repeats.AcrossRestore(exchange.change, upload.has_ended):
+                    return respond(exchange, await (_live(fetch) if upload.has_ended else upload.feed(fetch)), ask)
 
     async def send(self: Any, request: Any, *, real: Any = httpx.AsyncClient.send, **options: Any) -> Any:
         request.extensions[_IS_STREAMED] = bool(options.get("stream"))
@@ -593,6 +605,19 @@ def _adapt_aiohttp(aiohttp: Any) -> None:
         connection.add_callback(end)
         return connection
 
+    async def request(self: Any, method: str, *args: Any, **keywords: Any) -> Any:
+        """A restore from a cut resets its connection, at any point until the whole body has come."""
+        ask = functools.partial(request, self, method, *args, **keywords)
+        can_repeat = isinstance(keywords.get("data"), bytes | str | dict | list | tuple | None)
+        across_restore = repeats.AcrossRestore(_change_by(method.upper(), None), can_repeat)
+        while True:
+            with across_restore:
+                response = await real_request(self, method, *args, **keywords)
+                resumed_bodies.follow(response, ask, across_restore)
+                return response
+
+    real_request = aiohttp.ClientSession._request
+    sites.replace(aiohttp.ClientSession, "_request", request)
     sites.replace(aiohttp.BaseConnector, "connect", connect)
 
 

@@ -59,10 +59,17 @@ class AcrossRestore:
         pass
 
     def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> bool:
-        is_repeated = isinstance(error, Exception) and self._can_repeat and outside.restores != self._restores
-        if is_repeated and self._change:
-            allow(self._change)
+        if is_repeated := isinstance(error, Exception) and self.is_to_repeat():
+            self.repeat()
         return is_repeated
+
+    def is_to_repeat(self) -> bool:
+        return self._can_repeat and outside.restores != self._restores
+
+    def repeat(self) -> None:
+        self._restores = outside.restores
+        if self._change:
+            allow(self._change)
 
 
 def across_restores(request: Callable[[], Any], change: str | None, can_repeat: bool) -> Any:

@@ -14,8 +14,9 @@ import socket
 import time
 import weakref
 import zlib
+from collections.abc import Callable
 from types import FrameType
-from typing import Any
+from typing import Any, TypeVar
 
 from upwell._native import Recorder
 from upwell._process import process
@@ -23,6 +24,8 @@ from upwell._recording import site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import commands, entropy, outside, repeats, sites
 from upwell._worker.inputs.outside import Request, Summary
+
+T = TypeVar("T")
 
 SAFE_METHODS = "GET", "HEAD", "OPTIONS"
 _PIECE_BYTES = 1 << 20
@@ -65,6 +68,10 @@ class _Exchange:
         self.has_begun = False
         self.held: list[bytes] | None = None
         """What an earlier attempt sent, and this one has not."""
+        self.sent: list[bytes] | None = []
+        """What this attempt has sent, unless that is too much to keep. A restore from a cut resets its connection."""
+        self._sent_bytes, self._restores = 0, outside.restores
+        self._change = None if method in SAFE_METHODS else f"a {method} request to {connection.host}"
         self.checksum = 0
         self.is_for_helper = False
         """The server may be a child of this process. That is started again, and must be sent the same."""
@@ -77,6 +84,24 @@ class _Exchange:
         if doubt:
             repeats.turn_to_reserve()
             repeats.allow(doubt)
+
+    def send(self, piece: bytes, send: Callable[[bytes], None]) -> None:
+        self._sent_bytes += len(piece)
+        self.sent = self.sent if self._sent_bytes <= MAX_BODY_BYTES else None
+        if self.sent is not None:
+            self.sent.append(bytes(piece))
+        try:
+            send(piece)
+        except OSError:
+            if not self.go_on_as_replay():
+                raise
+
+    def go_on_as_replay(self) -> bool:
+        """Its connection has failed. Returns whether that was a restore's doing, so that it is to be sent again."""
+        was_restored, self._restores = self._restores != outside.restores, outside.restores
+        if was_restored:
+            self.held, self.doubt = self.held or self.sent, self._change
+        return was_restored and self.held is not None
 
 
 class _IdleConnections:
@@ -122,7 +147,7 @@ def _adapt(client: Any) -> None:
                 exchange.held.append(bytes(piece))
             else:
                 with unrecorded():
-                    send(self, piece)
+                    exchange.send(piece, functools.partial(send, self))
 
     def begin(self: Any, exchange: _Exchange, head: bytes) -> None:
         """Headers may hold a secret that is not recorded, so only a request that can be repeated is known by them."""
@@ -144,7 +169,7 @@ def _adapt(client: Any) -> None:
 
             def send_head() -> None:
                 exchange.allow()
-                send(self, head)
+                exchange.send(head, functools.partial(send, self))
 
             request.carry_out(send_head)
 
@@ -175,7 +200,12 @@ def _adapt(client: Any) -> None:
         if exchange.held is not None:
             self.sock = None
             connection_class.close(self)
-        stream = _Stream(exchange, again if exchange.held is not None else functools.partial(get, self))
+
+        def take_over() -> Any:
+            connection_class.close(self)
+            return again
+
+        stream = _Stream(exchange, again if exchange.held is not None else functools.partial(get, self), take_over)
         response = client.HTTPResponse(stream, method=exchange.method)
         response.begin()
         return response
@@ -209,7 +239,9 @@ def _adapt_pools(pools: Any) -> None:
 class _Stream(io.RawIOBase):
     """The bytes of the first attempt's response, and then, if it begins the same, the rest of this attempt's."""
 
-    def __init__(self, exchange: _Exchange, ask: Any) -> None:
+    def __init__(self, exchange: _Exchange, ask: Any, take_over: Callable[[], Any]) -> None:
+        """`take_over` gives up the connection, and returns another way to `ask`."""
+        self._exchange, self._take_over = exchange, take_over
         self._ask, self._is_change = ask, exchange.method not in SAFE_METHODS
         self._live: Any = None
         self._body_bytes = self._checksum = 0
@@ -222,10 +254,19 @@ class _Stream(io.RawIOBase):
                 with unrecorded(), contextlib.suppress(OSError):
                     self._live = ask()
         else:
-            entry = request.carry_out(self._read_head)
+            entry = request.carry_out(lambda: self._across_restores(self._read_head))
             if self._is_change:
                 outside.save()
         self._unread, self._site, self._length = entry
+
+    def _across_restores(self, read: Callable[[], T]) -> T:
+        while True:
+            try:
+                return read()
+            except Exception:
+                if not self._exchange.go_on_as_replay():
+                    raise
+            self._live, self._ask, self._is_behind = None, self._take_over(), True
 
     def _read_head(self) -> tuple[bytes, int | None, int | None]:
         """Also returns the site of the rest, if there is any, and how long that is said to be."""
@@ -256,11 +297,11 @@ class _Stream(io.RawIOBase):
         if self._body_bytes > MAX_BODY_BYTES:
             outside.touch_unrecorded()
             with unrecorded():
-                piece = self._read_live()
+                piece = self._across_restores(self._read_live)
         elif (request := Request(self._site)).is_logged:
             piece, self._is_behind = request.outcome(), True
         else:
-            piece, self._has_news = request.carry_out(self._read_live), True
+            piece, self._has_news = request.carry_out(lambda: self._across_restores(self._read_live)), True
         self._body_bytes, self._checksum = self._body_bytes + len(piece), zlib.crc32(piece, self._checksum)
         return piece
 
