@@ -31,6 +31,7 @@ _WAS_LAST_TRY = site_of("it was unwound by the last worker")
 _PATIENCE_S = 5.0
 """Native code cannot be made to raise. Once it has had this long, another worker stops the call short of it."""
 _TICK_S = 0.02
+_EARLIER_LIFE = -1
 
 halts: dict[bytes, Halt] = {}
 """By the ID of the step, for as long as that runs."""
@@ -57,6 +58,15 @@ class Halt:
 
     def __init__(self, performer: Performer, step: bytes, place: _Place | None = None) -> None:
         self._performer, self._step, self._place = performer, step, place
+        self._tasks_life = _EARLIER_LIFE if place else None
+        """The `_Restorations.count` of the process in which the call's tasks were let go on."""
+
+    def suspects_tasks(self) -> bool:
+        """One of the call's tasks is about to run. Those may have been why it failed, so they get one more process."""
+        if self._tasks_life is None:
+            self._tasks_life = _restorations.count
+            Recorder.save()  # So the cut from which the next process goes on knows of this one.
+        return self._tasks_life != _restorations.count
 
     def is_due(self, strand: Strand | None) -> bool:
         if self.has_raised or self.is_forced:
@@ -221,6 +231,7 @@ class _Restorations:
     """A snapshot hook. A session that takes over from a savepoint counts its step's outputs afresh."""
 
     performer: Performer
+    count = 0
     _before = _in_snapshot = b"", 0
 
     def outputs_before(self, step: bytes) -> int:
@@ -232,6 +243,7 @@ class _Restorations:
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
+        self.count += is_restored
         if is_restored and (run := thread.run):
             self._before = run.id, max(self._in_snapshot[1] - self.performer.count_outputs(run.id), 0)
             if halt := halts.get(run.id):

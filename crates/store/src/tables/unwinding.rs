@@ -146,12 +146,13 @@ pub(super) fn readmit(d: &mut Delivery, id: TaskId) {
     }
 }
 
-/// The actor is about to be given a worker. If the last one could not unwind the call from a cut, no other could.
+/// The actor is about to be given a worker. The second to go on from a cut also cancels the call's tasks. If that could
+/// not unwind it, no other could.
 pub(super) fn try_again(tables: &mut Tables, id: StepId) {
     let unwinding = tables.jobs.named(id.job).unwinding_mut(id.index);
     unwinding.workers = unwinding.workers.saturating_add(1);
     let workers = unwinding.workers;
-    if workers > 1 {
+    if workers >= MAX_UNWINDINGS {
         cuts::discard(tables, id.job);
     }
     if workers > MAX_UNWINDINGS {

@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable, Coroutine, Generator, Iterable
 from typing import Any
 
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
 from upwell._process import process
 from upwell._worker import unwinding
 from upwell._worker.inputs import conversations, maps, relay
@@ -66,6 +66,8 @@ def order_sets() -> None:
 class Loop(asyncio.SelectorEventLoop):
     _ready: Any
     _scheduled: Any
+    _ssock: Any
+    _csock: Any
     _default_executor: Any
     _write_to_self: Callable[[], None]
 
@@ -82,6 +84,8 @@ class Loop(asyncio.SelectorEventLoop):
         if strand.turns.is_recorded:
             datagrams.follow(self.mailbox)
         super().__init__(self.mailbox)
+        for alarm in self.mailbox, self._ssock, self._csock:  # Or else they would be noise once it had had a child.
+            Noise.mark_as_recorded(alarm.fileno(), False)
         self.set_task_factory(self._make_task)
 
     def _make_task(self, _loop: object, coroutine: Any, **options: Any) -> Task:
@@ -240,11 +244,13 @@ class Acting(Coroutine[Any, Any, Any]):
             strand.enter_background()
 
     def _ends_with(self, call: Call, halt: unwinding.Halt) -> bool:
-        """A task that `gather` has made is the call's alone. The last worker ends the rest too: one may crash."""
+        """A task that `gather` has made is the call's alone. The rest are ended too once one may have crashed again."""
         strand = self._loop.strand
-        is_meant = halt.stops_short or self.coroutine in call.gathered
-        if not is_meant or self._has_been_cancelled or self.coroutine is call.coroutine:
+        if self._has_been_cancelled or self.coroutine is call.coroutine:
             return False
+        if not halt.stops_short and self.coroutine not in call.gathered:
+            self._has_been_cancelled = self._is_suspected(call, halt)
+            return self._has_been_cancelled
         if not halt.has_raised:
             if not halt.is_due(strand):
                 return False
@@ -255,6 +261,15 @@ class Acting(Coroutine[Any, Any, Any]):
             strand.enter_background()
         self._has_been_cancelled = True
         return True
+
+    def _is_suspected(self, call: Call, halt: unwinding.Halt) -> bool:
+        is_suspected = (halt.has_raised or halt.is_forced) and halt.suspects_tasks()
+        if halt.has_raised:  # A replay knows no earlier that the call has failed.
+            is_suspected = bool(self._loop.strand.read(float(is_suspected)))
+        if is_suspected and process.actor:
+            trouble = f"has lost another worker since {call.label} failed, so the tasks that it left are cancelled."
+            process.actor.warn("tasks", trouble)
+        return is_suspected
 
     def close(self) -> None:
         self.coroutine.close()
