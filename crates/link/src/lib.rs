@@ -9,6 +9,7 @@ pub mod frame;
 pub mod leftovers;
 pub mod memory;
 pub mod private;
+pub mod sealing;
 pub mod supervisor;
 pub mod tls;
 pub mod unix;

@@ -314,6 +314,7 @@ impl Node {
             Message::Dependency(probe) => {
                 self.with_shard(now, probe.destination(), |shard, cx| shard.reception().handle_probe(cx, *probe))
             }
+            Message::RootKeys(_) => {}
             Message::DiskSpace(space) => self.commons.disks.handle_report(from, space),
             Message::Probe => self.commons.outbox.send(from.address, Message::Echo),
             Message::Echo => self.commons.outbox.bypasses.handle_direct_echo(from),

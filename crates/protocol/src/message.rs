@@ -31,6 +31,21 @@ pub enum Message {
     AdvanceMail(Box<AdvanceMail>),
     Attestation(replication::Attestation),
     Forwarded(Box<Forwarded>),
+    /// From one runtime to another. No core is given it, so no recording has it.
+    RootKeys(Vec<RootKey>),
+}
+
+/// Cuts that may hold a secret are encrypted by keys that are derived from one. It is never stored.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RootKey {
+    pub made_at_us: u64,
+    pub bytes: [u8; 32],
+}
+
+impl std::fmt::Debug for RootKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "RootKey({})", self.made_at_us)
+    }
 }
 
 /// A small value that `to` has asked for, and that is saved already, in `from` or in the shard that made it. So it need

@@ -4,15 +4,21 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::BorrowedFd;
 use std::os::unix::net::UnixListener;
+use std::sync::Arc;
+use std::{thread, time::Duration};
 
+use upwell_link::sealing::{self, RootKeys};
 use upwell_link::{tls::Tls, unix};
 use upwell_protocol::{NodeId, PYTHON_LABEL};
 
 use crate::disk::Folder;
+use crate::os::threads::{self, Priority};
 use crate::os::{self, process::Process, signals};
 use crate::{Error, Listening, Options};
 
 const LISTEN_BACKLOG: i32 = 4_096;
+/// After a failure to accept, as for want of descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Host {
     pub options: Options,
@@ -21,6 +27,7 @@ pub struct Host {
     /// It stays open between lives, since a refusal that arrived late would be held against the next one.
     pub tcp: Option<TcpListener>,
     pub unix: UnixListener,
+    pub root_keys: Arc<RootKeys>,
     pub folder: Option<Folder>,
     pub stop_requests: BorrowedFd<'static>,
     pub owner: Option<Process>,
@@ -52,10 +59,22 @@ impl Host {
         let socket = unix::fresh_name();
         let unix = unix::listen(&socket).map_err(cannot_listen(socket.clone()))?;
         unix.set_nonblocking(true)?;
+        let root_keys = serve_keys(&socket).map_err(cannot_listen(socket.clone()))?;
 
         let (tls, listening) = (Tls::new(&options.key), Listening { node, address, socket });
-        Ok(Host { options, listening, tls, tcp, unix, folder, stop_requests, owner, has_lived: false })
+        Ok(Host { options, listening, tls, tcp, unix, root_keys, folder, stop_requests, owner, has_lived: false })
     }
+}
+
+fn serve_keys(socket: &str) -> io::Result<Arc<RootKeys>> {
+    let (listener, root_keys) = (sealing::listen(socket)?, Arc::new(RootKeys::generate()));
+    let served = root_keys.clone();
+    threads::spawn("keys", Priority::Normal, move || {
+        for asker in listener.incoming() {
+            asker.map_or_else(|_| thread::sleep(ACCEPT_PAUSE), |asker| _ = served.answer(asker));
+        }
+    })?;
+    Ok(root_keys)
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

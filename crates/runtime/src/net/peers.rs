@@ -5,7 +5,7 @@ use std::{io, mem, sync::Arc};
 
 use mio::{Registry, Token, event::Event};
 use tracing::warn;
-use upwell_link::{Error, frame};
+use upwell_link::{Error, frame, sealing::RootKeys};
 use upwell_node::Input;
 use upwell_protocol::{Duration, Map, Message, Peer, Time, Traffic};
 
@@ -38,6 +38,9 @@ const LINKS_LIMIT: usize = 4_096;
 pub struct Peers {
     me: SocketAddr,
     door: Door,
+    root_keys: Arc<RootKeys>,
+    /// Some have been learnt since the last flush.
+    has_new_keys: bool,
     links: Switchboard<Link>,
     /// The link on which to send to each address.
     routes: Map<SocketAddr, u64>,
@@ -85,13 +88,14 @@ impl Peers {
     pub fn new(
         me: SocketAddr,
         door: Door,
+        root_keys: Arc<RootKeys>,
         registry: &Registry,
         base: Token,
         io_queue: Arc<IoQueue>,
     ) -> io::Result<Self> {
         let links = Switchboard::new(registry, base)?.with_io_queue(io_queue);
         let (routes, attempts, sweep_at, traffic) = Default::default();
-        Ok(Peers { me, door, links, routes, attempts, sweep_at, traffic })
+        Ok(Peers { me, door, root_keys, has_new_keys: false, links, routes, attempts, sweep_at, traffic })
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -135,6 +139,7 @@ impl Peers {
             Err(error) => return self.missed(now, address, &Error::Io(error), inbox),
         };
         self.traffic.connections_made += 1;
+        self.share_keys(number);
         // The newer link wins, since the other side would not have dialed if the older one worked. But if the two
         // crossed, both sides choose the one that the lower address dialed.
         let rival = self.routes.get(&address).and_then(|rival| self.links.get(*rival));
@@ -148,6 +153,11 @@ impl Peers {
             self.traffic.message_bytes_sent += attempt.frames.len() as u64;
             link.state.used = Some(now);
         }
+    }
+
+    fn share_keys(&mut self, number: u64) {
+        let link = self.links.writer(number).expect("it is listed");
+        link.connection.queue(&Message::RootKeys(self.root_keys.all()));
     }
 
     pub fn missed(&mut self, now: Time, address: SocketAddr, error: &Error, inbox: &mut Inbox) {
@@ -190,6 +200,10 @@ impl Peers {
     fn deliver(&mut self, now: Time, number: u64, inbox: &mut Inbox) -> Result<(), Error> {
         let Some(link) = self.links.get(number) else { return Ok(()) };
         while let Some(message) = link.connection.next_frame()? {
+            if let Message::RootKeys(keys) = message {
+                self.has_new_keys |= self.root_keys.merge(keys);
+                continue;
+            }
             link.state.used = Some(now);
             self.traffic.messages_received += 1;
             inbox.push(Input::Message { from: link.state.peer, message });
@@ -217,6 +231,10 @@ impl Peers {
     }
 
     pub fn flush(&mut self, now: Time, inbox: &mut Inbox) {
+        if mem::take(&mut self.has_new_keys) {
+            let numbers: Vec<_> = self.links.iter().map(|(number, _)| number).collect();
+            numbers.into_iter().for_each(|number| self.share_keys(number));
+        }
         self.links.flush();
         for (address, attempt) in &mut self.attempts {
             if attempt.due().is_some_and(|due| due <= now) {
