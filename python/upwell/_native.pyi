@@ -663,6 +663,28 @@ class OwnFiles:
         """Makes its changes to each of these paths in the file that is given for that."""
 
 @final
+class Races:
+    @staticmethod
+    def note() -> None: ...
+    @staticmethod
+    def follow_thread() -> None:
+        """The one that calls, which must call `end_thread` before it ends."""
+
+    @staticmethod
+    def begin_waiter() -> None:
+        """The thread that calls is followed only once it makes a call."""
+
+    @staticmethod
+    def is_collecting() -> bool: ...
+    @staticmethod
+    def end_thread() -> None: ...
+    @staticmethod
+    def forget_threads() -> None: ...
+    @staticmethod
+    def take() -> bool:
+        """Whether one has been noted since last time, or a thread that is followed has been woken."""
+
+@final
 class Noise:
     """What no replay would repeat: native code's entropy or update of a file, or an address that is given away."""
 
@@ -717,9 +739,19 @@ class Noise:
         """A call of `id` is noise from now on, if it is from a file of which this is true."""
 
     @staticmethod
-    def after_threads(listener: Callable[[bool], object], /) -> None:
-        """It is called ahead of an output, if a native library's thread has run or a file is mapped. It is told whether
-        that is a reply, and returns whether it has acted."""
+    def after_threads(listener: Callable[[bool, bool], object], /) -> None:
+        """It is called ahead of an output, if another thread has run or a file is mapped. It is told whether that is a
+        reply and whether Python's threads have raced, and returns whether it has acted."""
+
+    @staticmethod
+    def look_at_threads() -> None:
+        """Ahead of a change to the outside."""
+
+    @staticmethod
+    def has_served() -> bool: ...
+    @staticmethod
+    def excuse_connections() -> None:
+        """What it sends on those that it has accepted waits for no cuts from now on."""
 
     @staticmethod
     def has_net() -> bool: ...
@@ -777,8 +809,8 @@ class Noise:
     @staticmethod
     def watch_for_secrets(is_beginning: bool) -> None: ...
     @staticmethod
-    def take_secret() -> bool:
-        """Whether a thread has read anything but clocks while it was watched, since this was last asked."""
+    def may_have_secrets() -> bool:
+        """Whether a thread has read anything but clocks while it was watched, since the last reply."""
 
     @staticmethod
     def take_at_reply() -> bool:
@@ -999,7 +1031,7 @@ class Gate:
     def give_up(self) -> None:
         """On the cut that has been taken, if any. Its outputs go on waiting."""
 
-    def await_need(self, rest_s: float) -> bool:
+    def await_need(self, rest_s: float, delay_s: float) -> bool:
         """Returns once a cut is wanted, and whether the node has a chain for it. Running steps first get `rest_s`."""
 
     def settle(self, *, is_thorough: bool = False) -> None:
@@ -1011,10 +1043,13 @@ class Gate:
     def wish_for_cut(self) -> None:
         """Has one taken soon, even if no output needs it."""
 
-    def may_cut(self) -> bool:
-        """Whether the process has nothing left to replay, as far as it knows."""
+    def forget_loans(self) -> None:
+        """The next delta does not follow the last cut, so it must read all the stored values that are in use."""
 
-    def send(self, link: Outgoing, *, is_base: bool, is_reserve: bool) -> bool:
+    def pass_repeat(self) -> bool:
+        """If the next output is expected to be one that the log has already, lets that out and returns true."""
+
+    def send(self, link: Outgoing, *, is_base: bool, is_reserve: bool, is_optional: bool) -> bool:
         """Returns whether the node keeps it. The outputs leave either way."""
 
     def take_deltas(self) -> list[Any]:
@@ -1123,6 +1158,9 @@ class Performer:
     def report_unsure(self) -> None: ...
     def report_unrepeatable(self) -> None:
         """Has the results of the thread's task copied, however cheap they would be to recompute."""
+
+    def report_read_afresh(self) -> None:
+        """The task fails if its replay differs from now on, unless it has a cut in reserve or has asked to go on."""
 
     def report_doubt(self) -> None:
         """Has the job go on from the cut that it has in reserve, if any. This process is then heard no more."""
@@ -1351,6 +1389,8 @@ class SnapshotDeclined(RuntimeError):
 
     is_passing: bool
     """Whether it was only a mishap, so that another attempt may well succeed."""
+    mapping: str | None
+    """The name of the one that was in the way."""
 
 class ImageRefused(RuntimeError):
     """The image is damaged, lacks an earlier one, or does not fit this machine. The process is as it was."""
@@ -1441,6 +1481,12 @@ def read_chain(base: Buffer, deltas: Sequence[Buffer]) -> tuple[bytes, list[byte
 
 def release_restored_threads() -> None:
     """In a restored worker, the other threads can call no function and touch no file until this is called."""
+
+def seal(node: str, contents: Buffer) -> bytes:
+    """Encrypts a buffer in place, and returns its label. `node` is the name of the node's socket."""
+
+def unseal(node: str, label: bytes, sealed: Buffer, contents: Buffer) -> bool:
+    """Fills `contents`, unless the node lacks the key."""
 
 def capture_image(
     out_fd: int,

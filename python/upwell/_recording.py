@@ -29,8 +29,8 @@ def unrecorded(*, saves: bool | None = None) -> _Unrecorded:
     """Keeps what this thread reads from clocks, entropy and files out of the cluster's log. It is also a decorator.
 
     A replay reads those afresh. In case they decide a call, an item or a reply, an actor's process is saved with that.
-    So is a task's, unless it has read anything here but clocks, since that may be a secret. `saves=True` says that it
-    is none. `saves=False` spares the cost for timings that decide nothing.
+    So is a task's, but encrypted by a key that no disk has if it has read anything here but clocks, since that may be
+    a secret. `saves=True` says that it is none. `saves=False` spares the cost for what decides nothing.
     """
     is_engines = sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.")
     return _Unrecorded() if is_engines else _UsersUnrecorded(saves)
@@ -46,15 +46,6 @@ after_pause: list[Callable[[], None]] = []
 """Each is called as an actor's own outermost `unrecorded` ends."""
 step_with_unrecorded: bytes | None = None
 """The last that has read something which a replay reads afresh."""
-_step_with_secrets: bytes | None = None
-
-
-def has_secrets(step: bytes) -> bool:
-    """Whether a task or a script must not be saved, since it would take them to the disks."""
-    global _step_with_secrets
-    if step_with_unrecorded and Noise.take_secret():
-        _step_with_secrets = step_with_unrecorded
-    return _step_with_secrets == step
 
 
 def note_unrecorded(step: bytes) -> None:
@@ -96,21 +87,17 @@ class _UsersUnrecorded(_Unrecorded):
         self._saves = saves
 
     def __enter__(self) -> None:
-        global _step_with_secrets
         self._step = branch.step if (branch := Recorder.branch()) else thread.run and thread.run.id
         Recorder.note_unrecorded()
-        if self._step and self._saves is False:
-            _step_with_secrets = self._step
-        elif self._step:
+        if self._step and self._saves is not False:
             note_unrecorded(self._step)
         super().__enter__()
-        if self._step and self._saves is None:
+        if self._step and not self._saves:
             Noise.watch_for_secrets(True)
 
     def __exit__(self, *_: object) -> None:
-        if self._step and self._saves is None:
+        if self._step and not self._saves:
             Noise.watch_for_secrets(False)
-            has_secrets(self._step)
         if self._saves is not False:
             Noise.note()
         super().__exit__()

@@ -8,7 +8,6 @@ import threading
 import time
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 import upwell
@@ -156,20 +155,6 @@ def test_lines_that_were_in_a_buffer_at_a_cut_are_written_once(on_cluster, tmp_p
         get(refs)
     get(scribe.__ray_call__.remote(lambda it: it.log.close()))
     assert sorted(map(int, (tmp_path / "log").read_text().split())) == [*range(40)]
-
-
-def test_an_actor_that_changes_much_with_each_call_is_left_to_its_history(on_cluster):
-    @remote
-    class Server:
-        def __init__(self):
-            self.weights = np.random.default_rng(0).random(5_000_000)
-
-        async def push(self):
-            self.weights += 1
-            return upwell._process.process.cuts_tried
-
-    server = Server.remote()
-    assert 0 < [get(server.push.remote()) for _ in range(30)][-1] < 15
 
 
 def test_only_an_actor_that_needs_them_takes_cuts(on_cluster):

@@ -304,10 +304,10 @@ def test_a_piece_of_a_pools_work_that_differs_repeats_no_call(testbed, tmp_path)
 
     for on_divergence in "warn", "fail":
         sink = Sink.remote()
-        upwell.wait([feed_from_pool.options(on_divergence=on_divergence).remote(sink, tmp_path / on_divergence)])
+        feeding = feed_from_pool.options(on_divergence=on_divergence).remote(sink, tmp_path / on_divergence)
+        assert upwell.get(feeding) == "done"
         assert len(upwell.get(sink.all.remote())) == 3
-    (warning,) = divergences(testbed)
-    assert "its call number 2, to add, was different" in warning
+    assert not divergences(testbed)
 
 
 @upwell.remote(num_cpus=0)

@@ -846,7 +846,7 @@ def test_a_conversation_that_was_closed_is_not_sent_again(testbed):
     def work():
         # The last is another order in the replay, and must not be given the first one's answer.
         replies = by_socket(b"a\n"), by_socket(b"b\n"), asyncio.run(by_stream(b"c\n"))
-        with upwell.unrecorded():
+        with upwell.unrecorded(saves=False):
             noise = os.urandom(8).hex().encode()
         by_socket(noise + b"\n")
         return replies

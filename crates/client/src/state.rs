@@ -223,7 +223,6 @@ impl State {
         if is_gated {
             self.gated_at = self.now();
             self.session.bypass_gate(false);
-            self.session.time_gate(self.gated_at);
             self.wake_satisfied();
         }
         if let Some(at) = self.session.deadline().filter(|at| self.keeper_due.is_none_or(|due| *at < due)) {

@@ -28,7 +28,7 @@ pub use self::platform::{
     POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, await_tracer, disarm, exempt, has_postponed_signals,
     is_accounted_for, is_claimed, is_in_handler, is_installed, is_rewritten, is_unknown, is_up, mark_as_closed,
     mark_as_output, mark_as_recorded, may_use_engine, needs_tracer, note_secret, obstacle, prepare, read_memory,
-    resume_wait, set_claimed, set_excuse, start, take_secret, trace, watch_for_secrets,
+    resume_wait, sends_to_client, set_claimed, set_excuse, start, take_secret, trace, watch_for_secrets,
 };
 pub use self::report::{Cause, cause, count, note, set_listener, take, take_draw, take_threads};
 

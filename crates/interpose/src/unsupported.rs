@@ -70,6 +70,10 @@ pub fn watch_for_secrets(_: bool) {}
 
 pub fn note_secret() {}
 
+pub fn sends_to_client(_: &crate::Syscall) -> Option<bool> {
+    None
+}
+
 pub fn take_secret() -> bool {
     true
 }

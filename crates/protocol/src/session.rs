@@ -235,6 +235,8 @@ pub enum Op {
         kind: Digest,
         proposed: TaskId,
     },
+    /// A task's replay has read something afresh, so a call that differs is not to be guessed at.
+    ReadAfresh,
 }
 
 /// A link of a job's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -253,6 +255,8 @@ pub struct Cut {
     pub begun: Vec<TaskId>,
     /// A replay may do better, so this is used only if that differs.
     pub is_reserve: bool,
+    /// Nothing is known to make a replay differ, so the outputs need not wait for room for it.
+    pub is_optional: bool,
 }
 
 /// How a submitted script's node is to finish its step, if its process exits or has crashed for the last
@@ -351,6 +355,7 @@ impl Op {
             | Op::Begin
             | Op::Dying
             | Op::Unsure
+            | Op::ReadAfresh
             | Op::Unrepeatable
             | Op::Retire
             | Op::Outdated

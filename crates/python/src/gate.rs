@@ -103,8 +103,9 @@ impl Gate {
         self.client().changes().or_raise()
     }
 
-    fn await_need(&self, py: Python, rest_s: f64) -> PyResult<bool> {
-        self.client().await_need(&self.session.get().host(py), Duration::from_secs_f64(rest_s)).or_raise()
+    fn await_need(&self, py: Python, rest_s: f64, delay_s: f64) -> PyResult<bool> {
+        let [rest, delay] = [rest_s, delay_s].map(Duration::from_secs_f64);
+        self.client().await_need(&self.session.get().host(py), rest, delay).or_raise()
     }
 
     #[pyo3(signature = (*, is_thorough=false))]
@@ -116,19 +117,24 @@ impl Gate {
         self.client().cover(&self.session.get().host(py), waits).or_raise()
     }
 
+    fn forget_loans(&self) {
+        self.loans.lock().clear();
+    }
+
     fn wish_for_cut(&self) -> PyResult<()> {
         self.client().wish_for_cut().or_raise()
     }
 
-    fn may_cut(&self) -> PyResult<bool> {
-        self.client().may_cut().or_raise()
+    fn pass_repeat(&self, py: Python) -> PyResult<bool> {
+        self.client().pass_repeat(&self.session.get().host(py)).or_raise()
     }
 
-    #[pyo3(signature = (link, *, is_base, is_reserve))]
-    fn send(&self, link: &Bound<PyAny>, is_base: bool, is_reserve: bool) -> PyResult<bool> {
+    #[pyo3(signature = (link, *, is_base, is_reserve, is_optional))]
+    fn send(&self, link: &Bound<PyAny>, is_base: bool, is_reserve: bool, is_optional: bool) -> PyResult<bool> {
         let source = Source::new(Some(&self.session.get().client), link)?;
         let mut sealed = self.sealed.lock().take().ok_or_else(|| PyRuntimeError::new_err("no cut has been taken"))?;
-        sealed.seal.is_reserve = is_reserve;
+        sealed.seal.is_reserve |= is_reserve;
+        sealed.seal.is_optional = is_optional;
         *self.loans.lock() = sealed.holdings.loans.iter().copied().collect();
         self.client().send(&self.session.get().host(link.py()), sealed, &source.outgoing(), is_base).or_raise()
     }

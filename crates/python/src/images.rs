@@ -25,7 +25,8 @@ pub fn declined(py: Python, why: Declined) -> PyErr {
     let value = error.value(py);
     let described =
         value.setattr("is_passing", matches!(why, Declined::Failed(_))).and(value.setattr("descriptor", descriptor));
-    described.err().unwrap_or(error)
+    let mapping = if let Declined::Mapping { path, .. } = &why { Some(path.as_str()) } else { None };
+    described.and(value.setattr("mapping", mapping)).err().unwrap_or(error)
 }
 
 pub fn refused(why: Refused) -> PyErr {

@@ -22,6 +22,7 @@ mod recipe;
 mod refs;
 mod restored_threads;
 mod script;
+mod sealing;
 mod session;
 mod sets;
 mod simple;
@@ -66,7 +67,7 @@ mod _native {
             hash_none_by_constant, number_plain_objects,
         },
         leftovers::Leftovers,
-        noise::Noise,
+        noise::{Noise, races::Races},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},
         performer::Performer,
@@ -75,6 +76,7 @@ mod _native {
         refs::{ObjectRef, adopt},
         restored_threads::release_restored_threads,
         script::Spooler,
+        sealing::{seal, unseal},
         session::Session,
         sets::{lay_out_set, set_layout},
         simple::{pickle_simple, unpickle_all, unpickle_simple},

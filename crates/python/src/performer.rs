@@ -144,6 +144,10 @@ impl Performer {
         self.client().report_unsure().or_raise()
     }
 
+    fn report_read_afresh(&self) -> PyResult<()> {
+        self.client().report_read_afresh().or_raise()
+    }
+
     fn report_doubt(&self) -> PyResult<()> {
         self.client().report_doubt().or_raise()
     }

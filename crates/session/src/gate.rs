@@ -8,15 +8,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
 use upwell_protocol::session::{Branch, Cut, Op, PutKind, Request};
-use upwell_protocol::{BlobId, Duration, ObjectId, TaskId, Time, Value};
+use upwell_protocol::{BlobId, ObjectId, TaskId, Time, Value};
 
 use crate::{Identity, Output, RecordedInputs, Session, Staged, Urgency};
 
 /// What no output has needed yet goes with a cut of its own once it comes to this.
 const MAX_RIDING_BYTES: usize = 256 << 10;
-/// A cut needs the interpreter, which native code may keep for any length of time. And it waits for an ordinary image,
-/// which may be slow to copy. Outputs wait no longer than this for either.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Position {
@@ -62,7 +59,6 @@ pub(crate) struct Gate {
     riding_bytes: usize,
     /// Something that is held needs a cut, beyond what the one under way covers.
     is_due: bool,
-    due_by: Option<Time>,
     /// Another cut is wanted soon, though nothing waits for it.
     is_stale: bool,
     /// A cut is under way, and covers so many of those that are held.
@@ -77,6 +73,7 @@ pub(crate) struct Gate {
     changes: u64,
     has_chain: bool,
     is_in_reserve: bool,
+    reserves_next: bool,
     /// Each that the chain holds, unless it is behind.
     holds: Option<BTreeSet<ObjectId>>,
     /// Otherwise those are what it was to hold after a cut that was given up.
@@ -89,8 +86,9 @@ pub(crate) struct Gate {
 #[derive(Debug)]
 pub struct Seal {
     pub begun: Vec<TaskId>,
-    /// As in [`Cut`].
+    /// These two are as in [`Cut`].
     pub is_reserve: bool,
+    pub is_optional: bool,
     holds: Vec<ObjectId>,
     has_all_holds: bool,
 }
@@ -122,10 +120,6 @@ impl Gate {
 
     pub fn is_settled(&self) -> bool {
         !self.is_due && self.sealed.is_none()
-    }
-
-    pub fn deadline(&self) -> Option<Time> {
-        self.due_by
     }
 
     pub fn handle_verdict(&mut self, is_kept: bool) {
@@ -229,7 +223,17 @@ impl Gate {
             let notice = self.holds.take().filter(|_| is_ours).map(|_| (Op::Uncover, Vec::new()));
             self.release(notice, self.held.len());
         }
-        (self.position, self.is_due, self.due_by, self.riding_bytes) = (position, false, None, 0);
+        (self.position, self.is_due, self.riding_bytes) = (position, false, 0);
+    }
+
+    fn pass_first(&mut self) {
+        let first = self.held.iter().position(|(request, _)| class_of(request) == Class::Output);
+        let rest = self.held.split_off(first.map_or(self.held.len(), |place| place + 1));
+        self.open(Position::Ajar);
+        rest.into_iter().for_each(|(request, blobs)| self.hold(request, blobs));
+        if !self.is_due {
+            self.open(Position::Ajar);
+        }
     }
 
     fn unseal(&mut self) {
@@ -275,6 +279,11 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// The outside is about to be changed by a request that is logged, and that only a replay knows how to settle.
+    pub fn reserve_next_cut(&mut self) {
+        self.gate.reserves_next = self.gate.position != Position::Open;
+    }
+
+    /// The outside is about to be changed by a thread that can have no cut.
     pub fn uncover(&mut self) {
         self.gate.changes += 1;
         if self.gate.position != Position::Open && self.gate.opens_to.is_none() {
@@ -312,7 +321,7 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.is_stale = true;
     }
 
-    /// As [`Session::uncover`], for a thread that can wait for a cut. That finds it in its change, and is kept in reserve.
+    /// For a logged change. The cut finds its thread in the change, and is kept in reserve.
     /// A save that only `follows_up` a change, or precedes one that may be made twice, can do with an earlier such cut.
     pub fn cut_for_change(&mut self, follows_up: bool) {
         self.gate.changes += 1;
@@ -355,15 +364,31 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.released.extend(passed);
     }
 
-    /// Starts the clock on a cut that is due.
-    pub fn time_gate(&mut self, now: Time) {
-        self.gate.due_by = self.gate.is_due().then(|| self.gate.due_by.unwrap_or(now + PATIENCE));
+    /// For a replay, which can have no cut. It lets out one output, since the next may be the first new one.
+    /// Returns false if it must first hear whether the last has brought it to the end of its history.
+    pub fn pass_repeat(&mut self) -> bool {
+        self.sort_outputs();
+        if self.gate.position == Position::Open {
+            return true;
+        }
+        if self.work.has_finished_steps() {
+            self.gate.open(Position::Ajar);
+        } else if self.may_cut() {
+            self.gate.pass_first();
+        } else {
+            return false;
+        }
+        true
     }
 
     /// Whether the process is known to have nothing left to replay. Its node has the last word.
     pub fn may_cut(&self) -> bool {
+        !self.work.has_finished_steps() && self.has_identities()
+    }
+
+    pub(crate) fn has_identities(&self) -> bool {
         let first_held = self.gate.held.front().map_or(u64::MAX, |(request, _)| request.number);
-        !self.work.has_finished_steps() && !self.requests.awaits_identity_before(first_held)
+        !self.requests.awaits_identity_before(first_held)
     }
 
     /// Call just before the process is stopped, with all that it has `refs` to. If it `may_have_more`, the chain gives up
@@ -378,7 +403,7 @@ impl<I: RecordedInputs> Session<I> {
         self.sort_outputs();
         let gate = &mut self.gate;
         (gate.position, gate.sealed) = (Position::Closed, Some(gate.held.len()));
-        (gate.is_due, gate.is_stale, gate.due_by, gate.riding_bytes) = (false, false, None, 0);
+        (gate.is_due, gate.is_stale, gate.riding_bytes) = (false, false, 0);
         if may_have_more {
             refs.extend(gate.holds.iter().flatten().copied().chain(gate.held.iter().flat_map(|(it, _)| made_by(it))));
         }
@@ -387,26 +412,29 @@ impl<I: RecordedInputs> Session<I> {
         let holds = refs.iter().copied().filter(|id| earlier.is_none_or(|earlier| !earlier.contains(id))).collect();
         let has_all_holds = earlier.is_none();
         gate.holds = Some(refs);
-        Seal { begun, is_reserve: false, holds, has_all_holds }
+        // Another is to follow one in reserve, once the change is over.
+        gate.is_stale = mem::take(&mut gate.reserves_next);
+        Seal { begun, is_reserve: gate.is_stale, is_optional: true, holds, has_all_holds }
     }
 
     pub fn send_cut(&mut self, seal: Seal, state: Value, is_base: bool, blobs: Vec<Staged>) {
         self.sort_outputs();
-        let Seal { begun, is_reserve, mut holds, mut has_all_holds } = seal;
+        let Seal { begun, is_reserve, is_optional, mut holds, mut has_all_holds } = seal;
         let gate = &mut self.gate;
         if is_base && !mem::replace(&mut has_all_holds, true) {
             holds = gate.holds.iter().flatten().copied().collect();
         }
         let count = gate.sealed.expect("it was sealed");
-        let cut = Cut { requests: count as u32, state, is_base, holds, has_all_holds, begun, is_reserve };
+        let cut = Cut { requests: count as u32, state, is_base, holds, has_all_holds, begun, is_reserve, is_optional };
         gate.release(Some((Op::Cut(cut.into()), blobs)), count);
         (gate.awaits_verdict, gate.are_holds_sent, gate.is_in_reserve) = (true, true, is_reserve);
         gate.unseal();
     }
 
     /// The process could not be cut. The outputs go on waiting, for another try or for [`Session::open_gate`].
-    pub fn give_up_cut(&mut self, _: Seal) {
+    pub fn give_up_cut(&mut self, seal: Seal) {
         self.sort_outputs();
+        self.gate.reserves_next |= seal.is_reserve;
         (self.gate.is_due, self.gate.are_holds_sent) = (true, false);
         self.gate.unseal();
     }

@@ -21,6 +21,8 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Identity { number, id, replaying } => {
                 if !replaying && let Some(step) = self.requests.end_replay(number) {
                     self.work.end_replay(step);
+                } else if let Some(step) = self.requests.replayer_of(number) {
+                    self.work.note_behind(step);
                 }
                 self.requests.answer(number, Answer::Identity(Some(id)));
             }

@@ -147,9 +147,13 @@ impl Requests {
         mem::take(&mut self.arrivals)
     }
 
+    pub fn replayer_of(&self, number: u64) -> Option<TaskId> {
+        self.questions.get(&number)?.replay_of
+    }
+
     /// The request `number` was the last that its step replayed. Returns that step.
     pub fn end_replay(&mut self, number: u64) -> Option<TaskId> {
-        let step = self.questions.get(&number)?.replay_of?;
+        let step = self.replayer_of(number)?;
         let later = self.questions.extract_if(number + 1.., |_, question| question.replay_of == Some(step));
         self.answers.extend(later.map(|(_, question)| (question.ticket, Answer::Identity(None))));
         Some(step)

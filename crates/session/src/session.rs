@@ -73,16 +73,13 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.work.bundle_ends_at(), self.write_by, self.gate.deadline()])
+        earliest([self.work.bundle_ends_at(), self.write_by])
     }
 
     /// It may be called early too.
     pub fn handle_timeout(&mut self, now: Time) {
         if self.deadline().is_none_or(|deadline| now < deadline) {
             return;
-        }
-        if self.gate.deadline().is_some_and(|deadline| deadline <= now) {
-            self.uncover();
         }
         self.decline_if_late(now);
         self.write(Urgency::Now);
@@ -107,6 +104,7 @@ impl<I: RecordedInputs> Session<I> {
             Want::CutOrLapse => self.gate.is_due() || self.gate.has_lapsed(),
             Want::Release => self.gate.is_settled(),
             Want::Verdict => self.gate.has_verdict(),
+            Want::Identities => self.has_identities(),
             Want::Notice => !self.notices.is_empty(),
         }
     }

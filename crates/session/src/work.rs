@@ -90,6 +90,7 @@ pub struct Work {
     actor_step: Option<TaskId>,
     /// For an actor's threads that act for none of its steps.
     background: Option<Step>,
+    has_background_history: bool,
     /// The actor's thread hands its calls to others, and comes back for more at once.
     pub(crate) is_concurrent: bool,
     /// The actor has been sent the turns of an earlier run.
@@ -346,6 +347,15 @@ impl Work {
     /// Returns whether the last request of the step came from another.
     pub(crate) fn switch_branch(&mut self, step: TaskId, branch: Branch) -> bool {
         self.steps.get_mut(&step).is_some_and(|step| std::mem::replace(&mut step.branch, branch) != branch)
+    }
+
+    pub(crate) fn note_behind(&mut self, step: TaskId) {
+        self.has_background_history |= self.background.is_some_and(|it| it.id == step);
+    }
+
+    /// Whether the node has said that the background has more to repeat.
+    pub fn is_background_behind(&self) -> bool {
+        self.has_background_history && self.background.is_some_and(|it| it.replaying)
     }
 
     pub(crate) fn end_replay(&mut self, step: TaskId) {

@@ -141,7 +141,8 @@ class HostedActor:
             session, is_recorded = self._loaded.attachment.session, not self.settings.keeps_no_history
             self.background = Background(session, self.driver, self.cls.__name__, self._past, is_recorded=is_recorded)
             self._past.clear()
-            self._stage.snapshots.cuts.begin()
+            has_only_loops = bool(self.settings.concurrency and self.settings.concurrency.is_async)
+            self._stage.snapshots.cuts.begin(is_precaution=has_only_loops)
         return self.background
 
     def begin_exit(self) -> None:

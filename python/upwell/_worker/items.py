@@ -7,7 +7,6 @@ back here. If a saved item then comes late, it was only the order that differed,
 from __future__ import annotations
 
 import collections
-import weakref
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import digest
@@ -18,13 +17,6 @@ if TYPE_CHECKING:
 
 _FINGERPRINT_BYTES = 8
 _MAX_HELD_BYTES = 256 << 20
-
-_behind: weakref.WeakSet[SavedItems] = weakref.WeakSet()
-
-
-def are_any_behind() -> bool:
-    """Whether a generator has yet to come to the last item that was saved."""
-    return bool(_behind)
 
 
 class Streamed:
@@ -44,7 +36,7 @@ class Streamed:
 
 class SavedItems:
     def __init__(self) -> None:
-        self._end = self._saved_count = 0
+        self._end = 0
         self._forget()
 
     def _forget(self) -> None:
@@ -59,16 +51,11 @@ class SavedItems:
         fingerprints = [fingerprint for place, fingerprint in saved if place >= index]
         self._owed.update(fingerprints)
         self._end = index + len(fingerprints)
-        if fingerprints:
-            self._saved_count = saved[-1][0] + 1
-            _behind.add(self)
         if len(set(fingerprints)) < len(fingerprints):
             self._forget()
 
     def exchange(self, item: Outgoing, index: int) -> Outgoing:
         """What to yield in this place."""
-        if index == self._saved_count:
-            _behind.discard(self)
         if not self._owed:
             return item
         fingerprint, is_saved_place = digest(item)[:_FINGERPRINT_BYTES], index < self._end

@@ -65,7 +65,7 @@ class CheckpointPolicy:
         is_new = run.kind == "constructor"
         needs_pickle = actor.is_due_at_birth(run) if is_new else made.has_news and actor.look_for_shared_files()
         is_noisy, locked = _is_noisy(actor), self._snapshots.locked_files
-        if is_noisy and actor.background:
+        if is_noisy and (actor.background or self._snapshots.cuts.cover_outputs()):
             self._snapshots.cuts.begin(is_needed=True)
             is_noisy = actor.is_due_for_noise(run) and not self._snapshots.cuts.can_be_had()
         return bool(

@@ -19,6 +19,7 @@ from upwell._native import (
     ObjectRef,
     PastTurns,
     Performer,
+    Races,
     Recorder,
     Restore,
     Run,
@@ -47,7 +48,7 @@ if TYPE_CHECKING:
     from upwell._worker.performance import Outcome
 
 
-_take_noise, _set_excuse = Noise.take_at_reply, Noise.set_excuse
+_take_noise, _take_races, _set_excuse = Noise.take_at_reply, Races.take, Noise.set_excuse
 
 
 class Worker:
@@ -205,6 +206,7 @@ class Worker:
                     self._output.driver = driver = run.driver
                     process.task = label, driver, run.max_retries
                     self.snapshots.cuts.task = run
+                    _take_races()
                     if run.replaying:
                         unwinding.begin(self._performer, run)
                 else:

@@ -1,5 +1,4 @@
-# Bug F13: open.
-# Symptom: "rows: got 2"
+# Bug F13: fixed.
 """A task that may have no cuts, since it has a secret, adds a row by LMDB, and its worker dies. Its replay adds the row
 again. Right: it is there once."""
 

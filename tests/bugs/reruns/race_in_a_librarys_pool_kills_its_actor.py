@@ -1,5 +1,4 @@
-# Bug R804: open, now and then.
-# Symptom: "ActorDiedError"
+# Bug R804: fixed.
 """A plain actor's reply shows the order in which Dask's threads finished. It takes no cut, and dies in its replay.
 It should keep the orders that it gave."""
 

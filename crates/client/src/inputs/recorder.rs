@@ -279,11 +279,11 @@ impl<'a> Recorder<'a> {
     /// Saves what the thread has read so far, since it is about to change the world by it, or has just done so.
     /// Unless it `waits`, that is only sent to the node.
     pub fn save(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
-        self.session().map_or(Ok(()), |session| crate::Gate(session).uncover(host))?;
-        self.save_tape(host, waits, has_marker)
+        self.state().iter_mut().for_each(|state| state.session.reserve_next_cut());
+        self.save_with_cut(host, waits, has_marker, false)
     }
 
-    /// The same for a thread that can wait for a cut, so that the job's chain stays of use.
+    /// The same, but a cut that goes with it is kept in reserve only if whoever takes that finds a reason.
     pub fn save_with_cut(self, host: &impl Host, waits: bool, has_marker: bool, follows_up: bool) -> Result<(), Error> {
         let Some(session) = self.session() else { return Ok(()) };
         session.author.exchange.open()?.session.cut_for_change(follows_up || !waits);

@@ -51,12 +51,6 @@ impl<'a> Gate<'a> {
         self.0.author.exchange.open().map(|mut state| state.session.open_gate())
     }
 
-    /// Ahead of a change to the outside that is logged. No cut from before it is used once this has returned.
-    pub(crate) fn uncover(self, host: &impl Host) -> Result<(), Error> {
-        self.0.author.exchange.open()?.session.uncover();
-        self.await_release(host)
-    }
-
     /// As [`Gate::settle`], and it does not give way to other threads unless it must.
     pub(crate) fn await_release(self, host: &impl Host) -> Result<(), Error> {
         let is_settled = self.0.author.exchange.open()?.session.is_met(session::Want::Release);
@@ -72,12 +66,12 @@ impl<'a> Gate<'a> {
     }
 
     /// Returns once a cut is wanted, and whether that may be a delta. Steps that are running are first given the `rest`, in
-    /// which they get on, and more outputs gather.
-    pub fn await_need(self, host: &impl Host, rest: Duration) -> Result<bool, Error> {
+    /// which they get on, and more outputs gather. One that no output waits for is put off by `delay`.
+    pub fn await_need(self, host: &impl Host, rest: Duration, delay: Duration) -> Result<bool, Error> {
         let (exchange, rested_at) = (&self.0.author.exchange, Instant::now() + rest);
         loop {
             drop(exchange.wait(host, Want::Heard(session::Want::CutOrLapse), None)?);
-            let until = Some(Instant::now() + LAPSE_PATIENCE);
+            let until = Some(Instant::now() + LAPSE_PATIENCE + delay);
             let mut state = exchange.wait(host, Want::Heard(session::Want::Cut), until)?;
             state.session.ask_for_cut();
             if !state.session.is_met(session::Want::Cut) {
@@ -148,6 +142,22 @@ impl<'a> Gate<'a> {
 
     pub fn may_cut(self) -> Result<bool, Error> {
         Ok(self.0.author.exchange.open()?.session.may_cut())
+    }
+
+    /// If its next output is expected to be one that the log has already, lets that out and returns true.
+    pub fn pass_repeat(self, host: &impl Host) -> Result<bool, Error> {
+        loop {
+            let mut state = self.0.author.exchange.open()?;
+            let session = &mut state.session;
+            if session.may_cut() && !session.inputs.is_any_behind() && !session.work().is_background_behind() {
+                return Ok(false);
+            }
+            if session.pass_repeat() {
+                return Ok(true);
+            }
+            drop(state);
+            drop(self.0.author.exchange.wait(host, Want::Heard(session::Want::Identities), None)?);
+        }
     }
 
     /// Waits until every blob that has an ID of this session's is in a request. It gives up after a while.

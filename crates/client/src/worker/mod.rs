@@ -134,23 +134,16 @@ impl Worker<'_> {
     }
 
     /// Returns once that is saved. If the node has gone the process ends here, as it was about to.
-    pub fn await_saved_past(self, has_interpreter: bool) {
+    pub fn await_saved_past(self, host: &impl Host) {
         let Ok(mut state) = self.0.author.exchange.lock() else { return };
         let steps: Vec<_> = steps_with_news(&state, true).collect();
         // Their tapes count as an order, so that another thread does not take them for saved as soon as they are sent.
         state.pool.orders += u64::from(!steps.is_empty());
         let orders = Some(state.pool.orders);
-        // A gate would hold the request for a cut, which needs the interpreter.
-        if has_interpreter {
-            state.session.uncover();
-        }
         steps.into_iter().for_each(|step| _ = crate::Recorder::send_tape(&mut state, step, None));
-        if has_interpreter && !state.session.is_met(upwell_session::Want::Release) {
-            return;
-        }
         let saved = Want::Heard(upwell_session::Want::Mirrored(state.session.ask_for_save()));
         drop(state);
-        match self.0.author.exchange.wait(&crate::Plain, saved, None) {
+        match self.0.author.exchange.wait(host, saved, None) {
             Ok(mut state) => state.pool.saved_orders = state.pool.saved_orders.max(orders),
             Err(_) => rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL)
                 .unwrap_or_default(),

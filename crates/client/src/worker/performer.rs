@@ -152,9 +152,17 @@ impl Performer<'_> {
 
     /// As [`Op::Unsure`], within the thread's step.
     pub fn report_doubt(self) -> Result<(), Error> {
+        self.say_within_step(Op::Unsure)
+    }
+
+    pub fn report_read_afresh(self) -> Result<(), Error> {
+        self.say_within_step(Op::ReadAfresh)
+    }
+
+    fn say_within_step(self, op: Op) -> Result<(), Error> {
         let mut state = self.0.author.exchange.open()?;
         if let Some(step) = state.session.within(self.0.author.contexts.get()) {
-            state.speak().tell(Some(step), Op::Unsure);
+            state.speak().tell(Some(step), op);
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ mod outputs;
 mod paths;
 mod postponed;
 mod secrets;
+mod servers;
 mod side_stack;
 mod signals;
 mod stubs;
@@ -25,6 +26,7 @@ mod vdso;
 
 pub use self::interruptions::resume_wait;
 pub use self::secrets::{note_secret, take_secret, watch_for_secrets};
+pub use self::servers::sends_to_client;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 

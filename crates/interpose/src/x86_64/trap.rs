@@ -68,6 +68,7 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
 
 fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcome {
     super::secrets::look_at(call);
+    super::servers::look_at(call);
     if let Some(result) = memory_watcher().and_then(|watch| side_stack::run(context, || watch(call))?) {
         return Outcome::Done(result);
     }

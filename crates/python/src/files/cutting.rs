@@ -20,6 +20,7 @@ const MAX_HALVINGS: u32 = 8;
 pub static BEGIN: OnceLock<Py<PyAny>> = OnceLock::new();
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 static IS_FORBIDDEN: AtomicBool = AtomicBool::new(false);
+static IS_TO_BEGIN: AtomicBool = AtomicBool::new(false);
 static AWAITS_INTERPRETER: AtomicBool = AtomicBool::new(false);
 /// In a row.
 static REFUSALS: AtomicU64 = AtomicU64::new(0);
@@ -95,21 +96,28 @@ pub fn take() -> Outcome {
     }
 }
 
-/// By a thread of its own, since no Python can run on the stack of a hook.
+/// And has [`BEGIN`] called.
 fn reach_interpreter() -> bool {
+    IS_TO_BEGIN.store(true, SeqCst);
+    // Another thread may just have been answered.
+    is_interpreter_free() && (!IS_TO_BEGIN.load(SeqCst) || is_interpreter_free())
+}
+
+/// It asks by a thread of its own, since no Python can run on the stack of a hook.
+fn is_interpreter_free() -> bool {
     let ask = || {
         upwell_interpose::adopt_thread();
         Python::attach(|py| {
-            let has_begun = BEGIN.get().and_then(|it| it.call0(py).ok()?.extract::<bool>(py).ok());
-            HAS_BEGUN.store(has_begun == Some(true), SeqCst);
-            IS_FORBIDDEN.store(has_begun == Some(false), SeqCst);
+            if IS_TO_BEGIN.swap(false, SeqCst) {
+                let has_begun = BEGIN.get().and_then(|it| it.call0(py).ok()?.extract::<bool>(py).ok());
+                HAS_BEGUN.store(has_begun == Some(true), SeqCst);
+                IS_FORBIDDEN.store(has_begun == Some(false), SeqCst);
+            }
         });
         AWAITS_INTERPRETER.store(false, SeqCst);
     };
-    if AWAITS_INTERPRETER.swap(true, SeqCst) {
-        return false;
-    }
-    if thread::Builder::new().name("upwell-files".into()).spawn(ask).is_err() {
+    if !AWAITS_INTERPRETER.swap(true, SeqCst) && thread::Builder::new().name("upwell-files".into()).spawn(ask).is_err()
+    {
         return (AWAITS_INTERPRETER.store(false, SeqCst), false).1;
     }
     // Ticks are counted, so that a pause of the whole process uses up nothing.
@@ -121,6 +129,31 @@ fn reach_interpreter() -> bool {
 
 fn patience() -> Duration {
     PATIENCE / (1 << TIMEOUTS.load(SeqCst).min(MAX_HALVINGS))
+}
+
+/// The host of a thread that waits for a save, which a gate may hold for a cut.
+pub struct InSyscall;
+
+fn awaits_cut() -> bool {
+    Recorder(crate::inputs::session()).awaits_cut()
+}
+
+impl Host for InSyscall {
+    fn block<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        if awaits_cut() { without_interpreter(work) } else { work() }
+    }
+
+    /// So that it looks again.
+    fn is_interruptible(&self) -> bool {
+        true
+    }
+
+    fn check_interrupt(&self) -> Result<(), Error> {
+        if awaits_cut() && !super::held::is_unsettled() && !without_interpreter(is_interpreter_free) {
+            gate().inspect(|gate| gate.leave_behind());
+        }
+        Ok(())
+    }
 }
 
 /// Has when it began to wait.

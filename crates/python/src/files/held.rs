@@ -107,14 +107,32 @@ pub fn take_cut(released: Option<RawFd>) -> Outcome {
 
 /// Ahead of a change that may show what no replay would draw again. Returns whether a cut has been saved.
 pub fn cover_draw() -> bool {
+    // A task has been promised that its next attempt reads its secrets afresh, so that is tried first.
+    cover(!crate::noise::Noise::may_have_secrets())
+}
+
+/// The same ahead of an answer to a client.
+pub fn cover_answer() -> bool {
+    cover(true)
+}
+
+fn cover(forbids_replay: bool) -> bool {
     if cutting::is_unrecorded() || !cutting::is_possible() {
         return false;
     }
     let _covering = Covering::begin();
-    note_changes();
+    forbids_replay.then(note_changes);
     let outcome = cutting::without_interpreter(cutting::take);
     await_locks();
     matches!(outcome, Outcome::Taken)
+}
+
+/// The same with no wait, for what it is about to be sent.
+pub fn cover_soon() {
+    if !cutting::is_unrecorded() && cutting::is_possible() && cutting::without_interpreter(cutting::begin) {
+        note_changes();
+        cutting::gate().inspect(|gate| _ = gate.cover(&cutting::InSyscall, false));
+    }
 }
 
 /// Whether the last change had its cut.

@@ -68,7 +68,7 @@ use pyo3::types::PyBytes;
 use upwell_files::{Disks, Ledger, Tracker, changes};
 
 pub use self::child_changes::ChildChanges;
-pub use self::held::{CoveredChanges, cover_draw};
+pub use self::held::{CoveredChanges, cover_answer, cover_draw, cover_soon};
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
 pub use self::untaped::cover_reads;

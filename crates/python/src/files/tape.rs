@@ -4,11 +4,12 @@ use std::path::Path;
 use std::ptr;
 
 use pyo3::ffi;
-use upwell_client::{Host, Performer, Recorder, Site};
+use upwell_client::{Performer, Recorder, Site};
 use upwell_files::entries::{Entry, Output};
 use upwell_protocol::TaskId;
 use upwell_protocol::session::{Branch, PutKind};
 
+use super::cutting::InSyscall;
 use super::{cutting, held, untaped};
 
 /// What is larger goes to the object store.
@@ -70,11 +71,11 @@ impl Tape {
         untaped::cover_reads();
         crate::noise::output_gate::prepare_logged_change();
         if !cutting::has_begun() {
-            return self.save_without_cut();
+            return self.recorder.save(&InSyscall, true, false).is_ok();
         }
         // A replay would repeat its covered changes, so the job keeps to its cuts.
         let _covering = held::Covering::begin();
-        let is_saved = self.recorder.save_with_cut(&self, true, false, false).is_ok();
+        let is_saved = self.recorder.save_with_cut(&InSyscall, true, false, false).is_ok();
         held::await_locks();
         is_saved
     }
@@ -82,12 +83,13 @@ impl Tape {
     /// The same for a job that is left to its history.
     #[must_use]
     pub fn save_without_cut(self) -> bool {
-        self.recorder.save(&self, true, false).is_ok()
+        cutting::gate().inspect(|gate| gate.leave_behind());
+        self.recorder.save_tape(&InSyscall, true, false).is_ok()
     }
 
     /// It is saved with the next cut.
     pub fn send(self) {
-        _ = self.recorder.save_tape(&self, false, false);
+        _ = self.recorder.save_tape(&InSyscall, false, false);
     }
 
     /// For an entry that matters only once another change follows.
@@ -98,13 +100,13 @@ impl Tape {
     /// It returns once the node has judged that, unless that has ended this process.
     pub fn report_repeat(self, path: &Path) {
         let reason = format!("it came to changes to {} that it had made before, with no cut", path.display());
-        let report = |session| Performer(session).report_divergence(reason).and_then(|()| session.flush(&self));
+        let report = |session| Performer(session).report_divergence(reason).and_then(|()| session.flush(&InSyscall));
         self.recorder.0.map(report);
     }
 
     #[must_use]
     pub fn confirm_past(self) -> bool {
-        self.recorder.confirm_past(&self).is_ok()
+        self.recorder.confirm_past(&InSyscall).is_ok()
     }
 
     /// For any thread.
@@ -123,30 +125,19 @@ impl Tape {
             return Some(Output::Bytes(bytes));
         }
         (bytes.len() <= self.recorder.room_bytes()).then_some(())?;
-        Some(Output::Kept(self.recorder.keep(&self, PutKind::File, &bytes)?.to_string()))
+        Some(Output::Kept(self.recorder.keep(&InSyscall, PutKind::File, &bytes)?.to_string()))
     }
 
     /// None if the store had no room for it.
     pub fn fetch(self, output: &Output) -> Option<Vec<u8>> {
         match output {
             Output::Bytes(bytes) => Some(bytes.clone()),
-            Output::Kept(id) => self.recorder.fetch(&self, id.parse().ok()?).ok().flatten().map(Into::into),
+            Output::Kept(id) => self.recorder.fetch(&InSyscall, id.parse().ok()?).ok().flatten().map(Into::into),
         }
     }
 }
 
 /// A library may hold the interpreter's lock as it writes, and count on that. But no cut can be taken without it.
-impl Host for Tape {
-    fn block<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
-        if self.recorder.awaits_cut() { cutting::without_interpreter(work) } else { work() }
-    }
-
-    /// So that it looks again.
-    fn is_interruptible(&self) -> bool {
-        true
-    }
-}
-
 /// # Safety
 /// A system call has been given this address, to fill with at least so much.
 pub unsafe fn fill(address: usize, bytes: &[u8]) {

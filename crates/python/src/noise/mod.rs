@@ -12,9 +12,11 @@ mod ids;
 mod net;
 pub mod output_gate;
 mod pipes;
+pub mod races;
 mod reads;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
+mod servers;
 pub mod writes;
 
 use std::cell::Cell;
@@ -43,6 +45,9 @@ static IS_NOTED: AtomicBool = AtomicBool::new(false);
 static SHOWN: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
 /// A finalizer has made a call while the collector ran. That would run at other moments in a replay.
 static COLLECTOR_CALLS: AtomicBool = AtomicBool::new(false);
+/// Since the last reply, the user's `unrecorded` has been watched for secrets, and may have read one.
+static WAS_WATCHED: AtomicBool = AtomicBool::new(false);
+static HAS_SECRETS: AtomicBool = AtomicBool::new(false);
 static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
 
 thread_local! {
@@ -51,6 +56,7 @@ thread_local! {
 
 /// For a call or a kill.
 pub fn note_request() {
+    races::note_call();
     if IS_COLLECTING.get() {
         COLLECTOR_CALLS.store(true, Relaxed);
     }
@@ -94,7 +100,7 @@ fn digest_without_addresses(payload: &Outgoing) -> Digest {
 pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
     crate::files::await_appends();
     look_at(payload);
-    net::look_at_threads(payload.py(), false)?;
+    Noise::look_at_threads(payload.py())?;
     Noise::save_ahead(payload.py())
 }
 
@@ -147,8 +153,23 @@ impl Noise {
     }
 
     #[staticmethod]
+    fn look_at_threads(py: Python) -> PyResult<()> {
+        net::look_at_threads(py, false)
+    }
+
+    #[staticmethod]
     fn trace(descriptor: i32, signal: i32) {
         net::trace(descriptor, signal);
+    }
+
+    #[staticmethod]
+    fn has_served() -> bool {
+        servers::HAS_SERVED.load(Relaxed)
+    }
+
+    #[staticmethod]
+    fn excuse_connections() {
+        servers::IS_EXCUSED.store(true, Relaxed);
     }
 
     #[staticmethod]
@@ -248,12 +269,14 @@ impl Noise {
 
     #[staticmethod]
     fn watch_for_secrets(is_beginning: bool) {
+        WAS_WATCHED.store(true, Relaxed);
         upwell_interpose::watch_for_secrets(is_beginning);
     }
 
     #[staticmethod]
-    fn take_secret() -> bool {
-        upwell_interpose::take_secret()
+    pub fn may_have_secrets() -> bool {
+        HAS_SECRETS.fetch_or(WAS_WATCHED.load(Relaxed) && upwell_interpose::take_secret(), Relaxed);
+        HAS_SECRETS.load(Relaxed)
     }
 
     #[staticmethod]
@@ -261,6 +284,10 @@ impl Noise {
         crate::files::await_appends();
         let is_noisy = Self::take();
         writes::forget();
+        if WAS_WATCHED.swap(false, Relaxed) {
+            upwell_interpose::take_secret();
+            HAS_SECRETS.store(false, Relaxed);
+        }
         net::look_at_threads(py, true).map(|()| is_noisy)
     }
 

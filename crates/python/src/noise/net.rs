@@ -13,10 +13,12 @@ use crate::files::mapped;
 pub static AFTER_THREADS: OnceLock<Py<PyAny>> = OnceLock::new();
 
 /// Ahead of an output. A native library's thread that has run calls for cuts, since it will most likely run again. So
-/// does a mapped file, which may be read at any time.
+/// does a mapped file, which may be read at any time, and a race between Python's threads.
 pub fn look_at_threads(py: Python, is_reply: bool) -> PyResult<()> {
-    let listener = AFTER_THREADS.get().filter(|_| upwell_interpose::take_threads() || mapped::has_unrecorded(is_reply));
-    if listener.map_or(Ok(false), |listener| listener.call1(py, (is_reply,))?.is_truthy(py))? {
+    let has_raced = super::races::Races::take();
+    let is_due = upwell_interpose::take_threads() || has_raced || mapped::has_unrecorded(is_reply);
+    let listener = AFTER_THREADS.get().filter(|_| is_due);
+    if listener.map_or(Ok(false), |listener| listener.call1(py, (is_reply, has_raced))?.is_truthy(py))? {
         mapped::forget_unrecorded();
     }
     Ok(())

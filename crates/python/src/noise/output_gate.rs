@@ -5,8 +5,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use pyo3::ffi;
-use upwell_client::{Performer, Worker};
+use upwell_client::{Gate, Performer, Recorder, Worker};
 use upwell_interpose::{Output, Syscall};
 
 use super::draws;
@@ -50,18 +49,21 @@ pub fn take_draw() -> bool {
 }
 
 /// For a call that nothing logs.
-pub fn hold(_call: &Syscall, output: Output) {
+pub fn hold(call: &Syscall, output: Output) {
     let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
     let may_cut = !upwell_interpose::is_in_handler();
+    may_cut.then(|| super::servers::hold(call));
     if output == Output::Lasting && may_cut && take_draw() && !files::cover_draw() {
         HAS_DRAWN.store(true, SeqCst);
     }
     // Libraries read clocks between any two calls, and these show nothing of them for good.
     let with_native_clocks = output != Output::Repeatable;
     if Worker(session).has_unsaved_past(with_native_clocks) {
-        // SAFETY: it only compares the thread's state with the current one.
-        let wait = || Worker(session).await_saved_past(unsafe { ffi::PyGILState_Check() } != 0);
-        if may_cut && cutting::has_begun() { cutting::without_interpreter(wait) } else { wait() }
+        // A handler cannot give up the interpreter, which a cut would need.
+        (!may_cut).then(|| Gate(session).leave_behind());
+        if may_cut || !Recorder(Some(session)).awaits_cut() {
+            Worker(session).await_saved_past(&cutting::InSyscall);
+        }
     }
 }
 
@@ -71,10 +73,11 @@ pub fn hold(_call: &Syscall, output: Output) {
 /// ahead of it, and has its node turn to the cut.
 pub fn prepare_logged_change() {
     let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return };
-    let recorder = upwell_client::Recorder(Some(session));
+    let recorder = Recorder(Some(session));
     if has_drawn() && recorder.is_recording() {
         IS_DRAW_NEW.store(false, SeqCst);
-        _ = recorder.has_changes_ahead().then(|| Performer(session).report_doubt());
+        let may_turn = recorder.has_changes_ahead() && !super::Noise::may_have_secrets();
+        _ = may_turn.then(|| Performer(session).report_doubt());
         cutting::is_possible().then(|| cutting::without_interpreter(cutting::begin));
     }
 }

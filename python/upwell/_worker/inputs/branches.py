@@ -5,6 +5,7 @@ A branch has the same name in every attempt, and its own inputs and history, so 
 
 from __future__ import annotations
 
+import _thread
 import collections
 import contextvars
 import functools
@@ -17,7 +18,7 @@ from upwell._native import Recorder
 from upwell._process import process
 from upwell._recording import site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import appends, locks, sites, thread_names
+from upwell._worker.inputs import appends, locks, races, sites, thread_names
 
 if TYPE_CHECKING:
     from upwell._native import Branch
@@ -40,6 +41,7 @@ running = _Running()
 
 
 def install() -> None:
+    races.install()
     _follow_threads()
     when_imported("concurrent.futures", _follow_callbacks)
     when_imported("concurrent.futures.thread", _follow_executors)
@@ -53,6 +55,16 @@ def run_as(branch: Branch | None, function: Callable[..., Any], /, *args: Any, *
         return function(*args, **keywords)
     finally:
         Recorder.enter(outer)
+
+
+def _run_thread(prelude: Callable[[], None] | None, function: Any, /, *args: Any, **keywords: Any) -> Any:
+    if prelude is None:
+        return function(*args, **keywords)
+    prelude()
+    try:
+        return function(*args, **keywords)
+    finally:
+        races.end_thread()
 
 
 def _run_piece(branch: Branch, function: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
@@ -85,24 +97,36 @@ def start(kind: str, *, shares_work: bool = False) -> Branch | None:
 
 def _follow_threads() -> None:
     real_start, real_run = threading.Thread.start, threading.Thread._bootstrap_inner  # type: ignore[attr-defined]
+    real_start_new = _thread.start_new_thread
     branches: dict[int, Branch] = {}
+    preludes: dict[int, Callable[[], None] | None] = {}
 
     def starting(self: threading.Thread) -> None:
         if not self.name.startswith("upwell") and (branch := start("thread", shares_work=True)):
             branches[id(self)], vars(self)["upwell_step"] = branch, branch.step
             locks.begin(sys._getframe(1))
             appends.note_thread()
+        if not races.is_harmless(self):
+            preludes[id(self)] = races.prelude(sys._getframe().f_back, is_daemon=self.daemon)
         try:
             real_start(self)
         finally:
+            preludes.pop(id(self), None)
             branches.pop(id(self), None)  # It has begun by now, or never will.
 
     def run(self: threading.Thread) -> None:
         Recorder.enter(branch := branches.get(id(self)))
-        real_run(self)
+        _run_thread(preludes.get(id(self)), real_run, self)
         if branch:
             _note_end(branch)
 
+    def start_new_thread(function: Any, *arguments: Any) -> int:
+        starter = sys._getframe().f_back
+        if callable(function) and not (starter and sites.is_by(starter, sites.Author.ENGINE)):
+            function = functools.partial(_run_thread, races.prelude(starter, is_daemon=False), function)
+        return real_start_new(function, *arguments)
+
+    sites.replace(_thread, "start_new_thread", start_new_thread)
     sites.replace(threading.Thread, "start", starting)
     sites.replace(threading.Thread, "_bootstrap_inner", run)
 
@@ -150,6 +174,8 @@ def _follow_callbacks(futures: Any) -> None:
     def add_done_callback(self: Any, fn: Any) -> None:
         frame = sites.caller()
         branch = start("callback") if frame and not sites.is_by(frame, sites.Author.STANDARD_LIBRARY) else None
+        if branch:
+            races.note()
         real(self, functools.partial(_run_callback, branch, fn) if branch else fn)
 
     sites.replace(futures.Future, "add_done_callback", add_done_callback)

@@ -188,6 +188,8 @@ class _Change:
 
     def make(self, site: int) -> Any:
         asks = self._is_exclusive or self._name in _REMOVERS  # It fails if it has been made already.
+        if self._name in _SAVERS:
+            outside.doubt_changes_ahead()
         Noise.save_ahead()
         request = Request(site, None if self._is_move else self._path, asks=asks, changes=True)
         if owned.has_displaced():

@@ -16,6 +16,7 @@ import stat
 import struct
 import time
 import weakref
+import zlib
 from collections.abc import Callable
 from os import close, fstat, ftruncate, lseek, pread, pwrite, read, write
 from os import open as open_for_real
@@ -151,7 +152,7 @@ class Handle:
         """It began with an empty file, so its writes may as well be made twice, and only its closing is logged."""
         self._unsure: list[tuple[int, bytes | None]] = []
         """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
-        self._total_bytes = self._logged_bytes = 0
+        self._total_bytes = self._logged_bytes = self._checksum = 0
         self._is_changed = self._is_author
         self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
         self._ending: tuple[bool] | None = None
@@ -351,7 +352,10 @@ class Handle:
             if self._flags & os.O_APPEND and outside.is_stray():
                 return self._note_appended(appends.append(self.descriptor, self._name, data))
             return self._note_appended(write(self.descriptor, data))
+        if outside.is_in_unrecorded_task():
+            self._checksum = zlib.crc32(data, self._checksum)
         if not self._is_author:
+            outside.compare_written(self._token, self._checksum)
             return self._write_once(data)
         if not self._leaves_out(self.tell(), data):
             return write(self.descriptor, data)
@@ -619,6 +623,8 @@ class Handle:
         global has_left_a_map
         is_logged = Recorder.is_recording() and (self._is_over() or self._ending is not None)
         is_news = self._is_changed and not is_logged
+        if self._is_author:
+            outside.compare_written(self._token, self._checksum)
         try:
             # A finished call has written it all. Its replay may close the file sooner, as garbage.
             if is_news and self._unsure and not (thread.run and thread.run.finished and Recorder.is_replaying()):

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple, TypeVar
 from upwell import _recording
 from upwell._native import CoveredChanges, Noise, Performer, Recorder
 from upwell._process import attached, process, thread
-from upwell._recording import recall, record, site_of, unrecorded
+from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._worker.inputs import markers, sites
 from upwell._worker.inputs.sites import Author
 from upwell._worker.overlap.spawning import here
@@ -126,8 +126,6 @@ class Request:
     ) -> None:
         """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
         touch()
-        if _is_in_unrecorded_task() and Recorder.has_changes_ahead():  # Those may hold what it has now read afresh.
-            Performer(attached().session).report_doubt()
         self._site, self._path = site, path
         if markers.is_shown(path):
             Recorder.discard(site)
@@ -203,7 +201,10 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, f
     """For the sake of a change, which may be to just one `path`. An empty one stands for a memory map."""
     global _saves
     _saves += 1
-    if _is_in_unrecorded_task():
+    Noise.look_at_threads()
+    if is_in_unrecorded_task():
+        if waits and _is_asked_by_user():  # A library's own files may have other names in each process.
+            doubt_changes_ahead()
         Noise.save_ahead()
     has_marker = markers.note_change(path, is_done=is_done)
     if (strand := here.strand) and strand.is_background:
@@ -212,9 +213,28 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, f
     Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
 
 
-def _is_in_unrecorded_task() -> bool:
+def _is_asked_by_user() -> bool:
+    frame: FrameType | None = sys._getframe()
+    while frame and sites.is_by(frame, Author.ENGINE, Author.STANDARD_LIBRARY):
+        frame = frame.f_back
+    return frame is not None and sites.is_by(frame, Author.USER)
+
+
+def doubt_changes_ahead() -> None:
+    """Those that are logged may hold what a task has now read afresh. It goes on from any cut in reserve."""
+    if is_in_unrecorded_task() and Recorder.has_changes_ahead():
+        Performer(attached().session).report_doubt()
+
+
+def compare_written(site: int, checksum: int) -> None:
+    """The same where it is known what was written."""
+    if is_in_unrecorded_task() and replayed(site_of("written", site), lambda: checksum) != checksum:
+        Performer(attached().session).report_doubt()
+
+
+def is_in_unrecorded_task() -> bool:
     step = None if process.actor else _recording.step_with_unrecorded
-    return bool(step and (branch := Recorder.branch()) and branch.step == step and not _recording.has_secrets(step))
+    return bool(step and (branch := Recorder.branch()) and branch.step == step)
 
 
 def may_have_frozen(since: float) -> bool:

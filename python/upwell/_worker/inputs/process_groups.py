@@ -15,7 +15,7 @@ import time
 from typing import Any
 
 from upwell._decorator import remote
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
 from upwell._objects import get
 from upwell._process import attached, process
 from upwell._recording import recall, record, site_of, unrecorded
@@ -37,6 +37,7 @@ def install() -> None:
 
 def _adapt(real: Any, _name: str) -> Any:
     def init_process_group(*args: Any, **keywords: Any) -> Any:
+        Noise.excuse_connections()
         if not Recorder.is_recording() or commands.is_child:
             return real(*args, **keywords)
         if past := recall(_SITE):

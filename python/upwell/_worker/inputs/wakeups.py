@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell._native import Recorder
 from upwell._recording import recall, record, site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import branches, sites
+from upwell._worker.inputs import branches, races, sites
 from upwell._worker.inputs.sites import Author
 from upwell._worker.overlap.spawning import here
 from upwell._worker.patience import WakingClock
@@ -261,6 +261,7 @@ class _Order:
     def _end_if_taken_over(self) -> None:
         """As by `nest_asyncio`, in whose rounds nothing that is held back would ever be let go."""
         if self.loop and type(self.loop)._run_once is not self._run_round:
+            races.note()
             self.end()
 
     def begin_round(self) -> None:
@@ -598,6 +599,8 @@ def _follow_loops(asyncio: Any) -> None:
         is_here = wrapped is not future and wrapped.get_loop() is asyncio._get_running_loop()
         if is_here and (order := _order_of(wrapped.get_loop())):
             wrapped.upwell_wakeup = order.ask()
+        if is_here and branches.has_own_loop() and not getattr(wrapped, "upwell_wakeup", None):
+            races.note()  # Its loop runs its own rounds, as uvloop does.
         return wrapped
 
     for method in run_forever, _run_once, call_at, call_soon_threadsafe, _timer_handle_cancelled:

@@ -14,7 +14,6 @@ import mmap
 import os
 import pickle
 import posix
-import re
 import signal
 import sys
 import time
@@ -26,12 +25,12 @@ from upwell import _native, _recording
 from upwell._native import ChildChanges, CoveredChanges, Cutter, Gate, Noise, Performer, Resumed, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
-from upwell._worker import items, noise, unwinding
+from upwell._worker import noise, unwinding
 from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, maps, outside
 from upwell._worker.leftovers import Forks
-from upwell._worker.snapshots import headers, memory, references, restoring, signals, substitutes
+from upwell._worker.snapshots import headers, memory, references, restoring, sealing, signals, substitutes
 from upwell._worker.snapshots.held_files import HeldFiles
 from upwell._worker.snapshots.own_process import tell_multiprocessing
 from upwell._worker.snapshots.servers import Servers
@@ -48,17 +47,14 @@ _REST_RATIO, _MAX_RUN_S = 2, 0.25
 """Between two cuts, steps may run for so many times as long as one takes, within a limit."""
 _RETRIES, _PASSING_RETRIES = 8, 64
 """Outputs wait for so many, since most of what is in the way is gone in a moment, and for more if it is sure to be."""
-_EARLY_BASES = 3
 _FAILING_SHARE = 0.05
-"""Of the time, which may go on cuts that fail."""
+"""Of the time, which may go on cuts that fail while no output waits for one."""
 _LEAST_REST_S, _MAX_REST_S = 0.002, 10.0
-_CREDIT_BYTES, _BYTES_PER_CUT, _BYTES_PER_S = 64 << 20, 1 << 20, 4 << 20
-"""What deltas may come to at once, and in the long run, while nothing has shown that a replay would differ."""
 _LEAST_CHAIN_BYTES = 16 << 20
 _MAX_LINKS = 4000
 """A chain gets a new base once it is as large as that, or so long that it takes a second to restore."""
-_DEVICES = re.compile(r"/dev/pt|/proc/|/sys/|anon_inode:(?!\[event)")
-"""What goes with its machine. A restored process gets an error if it uses one."""
+_MAX_FIRST_DELTA_BYTES = 4 << 20
+"""Beyond that, the next task has a base of its own."""
 _RUNNERS = "branches", "completions", "processes", "wakeups", "parallel", "pools"
 """These stand-ins are beneath the user's code, and not in the middle of a change."""
 
@@ -67,12 +63,8 @@ class _LeftToHistory(Declined):
     """To try again at once would be in vain."""
 
 
-class _Replaying(_LeftToHistory):
-    """Its next output may be the first new one."""
-
-
 class _NotKept(_LeftToHistory):
-    """The disks are nearly full, or else the node had more for it to replay."""
+    """Its node had more for it to replay, or no room for an optional one. Later outputs go on waiting."""
 
 
 class Cuts:
@@ -94,7 +86,7 @@ class Cuts:
         self._cutter, self._forks = Cutter(), Forks()
         self._servers: Servers | None = None
         self._bases = references.ChainBases(session)
-        self._reference = b""
+        self._base = self._reference = b""
         self._base_bytes = self._links = 0
         self._pause_s = 0.0
         self._requirements = b""
@@ -104,29 +96,27 @@ class Cuts:
         """How many there had been when no thread was last found in the middle of one."""
         self._followed = 0
         """How many there had been when a cut last found one there."""
-        self._is_needed = self._is_reserve = False
-        self._leaves_devices = False
-        """They have not gone in a moment. A cut without them is kept in reserve."""
+        self._is_needed = self._is_reserve = self._is_partial = False
+        self._is_optional = True
+        self._leaves_obstacles = False
+        """What no image holds has not gone in a moment. A cut without that is kept in reserve."""
         self.is_refused = False
         """The last that was tried."""
-        self._credit_bytes, self._credited_at = float(_CREDIT_BYTES), time.monotonic()
-        self._alarm = _thread.allocate_lock()
-        """Released to end a rest."""
         maps.has_cuts = self.cover_outputs
 
-    def begin(self, *, is_needed: bool = False) -> None:
+    def begin(self, *, is_needed: bool = False, is_precaution: bool = False) -> None:
         """From now on the outputs of this process's job wait for cuts, if it may have any. Unless that `is_needed`,
-        since a replay is known to differ, they are left out while they are large."""
-        if is_needed:
-            self._is_needed = True
-            self._wake()
-            self._arm_again()
-        if self._attachment is None and self._is_allowed() and not self._session.runs_ahead:
+        a task that has read clocks in `unrecorded` keeps them in reserve. One that has read more always does.
+
+        For as long as it is only a precaution, the job does without them on disks that are nearly full.
+        """
+        self._is_optional &= is_precaution
+        self._is_needed |= is_needed
+        if self._attachment is None and self._is_allowed():
             self._attachment = attached()
-            self._servers = self._servers or Servers(self._cover)
+            if not Noise.has_net():
+                self._servers = self._servers or Servers(self._cover)
             self.ident = self.ident or _thread.start_new_thread(self._serve, ())
-            self._credit_bytes = _CREDIT_BYTES
-            self._wake()
             self.gate.arm()
 
     def cover_outputs(self) -> bool:
@@ -135,7 +125,6 @@ class Cuts:
     def can_be_had(self) -> bool:
         """It takes one to find out."""
         if self._attachment is not None:
-            self.begin(is_needed=True)
             self.gate.wish_for_cut()
             self.gate.settle(is_thorough=True)
         return self.cover_outputs()
@@ -146,14 +135,10 @@ class Cuts:
         with unrecorded():
             self.gate.cover(True)
 
-    def _wake(self) -> None:
-        with contextlib.suppress(RuntimeError):
-            self._alarm.release()
-
     def begin_for_changes(self) -> bool | None:
         """Ahead of a change to a file that no tape has. Returns whether a cut may go ahead of that."""
         if not (self.task and self.task.max_retries == 0):
-            self.begin(is_needed=True)
+            self.begin(is_needed=True, is_precaution=True)
         return self._attachment is not None if self.task or hasattr(process.actor, "settings") else None
 
     def _cover(self, waits: bool) -> None:
@@ -166,7 +151,7 @@ class Cuts:
             return False
         if process.actor:
             return process.actor.may_have_cuts()
-        return self.task is not None and not self.task.deterministic and not _recording.has_secrets(self.task.id)
+        return self.task is not None and not self.task.deterministic
 
     def end_task(self) -> None:
         """Its result needs no cut."""
@@ -176,7 +161,7 @@ class Cuts:
             with self._lock:
                 self._attachment, self._links = None, 0
                 self._cutter.end()
-        self.task, self._is_needed = None, False
+        self.task, self._is_needed, self._is_optional = None, False, True
 
     @contextlib.contextmanager
     def spare_cutter(self) -> Iterator[Cutter | None]:
@@ -200,7 +185,6 @@ class Cuts:
     def begin_again(self) -> None:
         """This process has come back from an ordinary image, with a new session."""
         self._changes = -1
-        self._wake()
         self._arm_again()
 
     def _arm_again(self) -> None:
@@ -210,39 +194,38 @@ class Cuts:
     def _serve(self) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
         Performer(self._session).act_for(NO_STEP)
-        failures = 0
+        failures, delay_s, lasting, rests_until_s = 0, 0.0, "", 0.0
         with unrecorded(), contextlib.suppress(SessionLost):
             _name_thread()
             while True:
-                has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S))
-                self._alarm.acquire(blocking=False)
+                has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S), delay_s)
+                self._pause_s, began_s = 0.0, time.thread_time()
+                if self.gate.pass_repeat():
+                    continue
+                self._is_optional &= not Noise.has_served()
+                if self._is_optional and time.monotonic() < rests_until_s:
+                    self._leave_to_history()
+                    continue
                 with self._lock:
-                    self._pause_s, began_s = 0.0, time.thread_time()
                     refusal = self._try_cut(has_chain)
-                self.is_refused = refusal is not None and not isinstance(refusal, _Replaying)
-                failures = failures + self.is_refused if refusal else 0
-                if isinstance(refusal, _Replaying) or (isinstance(refusal, _NotKept) and failures <= _EARLY_BASES):
-                    self._leave_to_history(0)
-                elif refusal and failures <= _retries_after(refusal):
+                self.is_refused, failures = refusal is not None, failures + 1
+                if refusal is None:
+                    failures, delay_s, lasting = 0, 0.0, ""
+                elif failures <= _retries_after(refusal) and str(refusal) != lasting:
                     time.sleep(_LEAST_REST_S * failures)
-                elif isinstance(refusal, _native.SnapshotDeclined) and not self._leaves_devices:
-                    self._leaves_devices = True
-                elif refusal:
+                elif isinstance(refusal, _native.SnapshotDeclined) and not self._leaves_obstacles:
+                    failures, self._leaves_obstacles = 0, True
+                else:
                     cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
-                    self._leave_to_history(min(cost_s / _FAILING_SHARE + _LEAST_REST_S, _MAX_REST_S))
-                elif self._credit_bytes < 0 and not self._is_needed:
-                    self._leave_to_history((_CREDIT_BYTES - self._credit_bytes) / _BYTES_PER_S)
+                    delay_s = min(cost_s / _FAILING_SHARE, _MAX_REST_S)
+                    rests_until_s = time.monotonic() + delay_s if str(refusal) == lasting else 0
+                    failures, lasting = 0, str(refusal)
+                    if not isinstance(refusal, _NotKept):
+                        self._leave_to_history()
 
-    def _leave_to_history(self, rest_s: float) -> None:
+    def _leave_to_history(self) -> None:
         self.gate.open()
-        self._alarm.acquire(timeout=rest_s)
         self._arm_again()
-
-    def _charge(self, size_bytes: int) -> None:
-        now = time.monotonic()
-        earned_bytes = _BYTES_PER_CUT + max(now - self._credited_at, 0) * _BYTES_PER_S
-        self._credit_bytes = min(self._credit_bytes + earned_bytes, _CREDIT_BYTES) - size_bytes
-        self._credited_at = now
 
     def _try_cut(self, has_chain: bool) -> Exception | None:
         try:
@@ -268,8 +251,6 @@ class Cuts:
     def _cut(self, has_chain: bool) -> None:
         changes = self.gate.changes
         self._check_leave()
-        if not self.gate.may_cut() or items.are_any_behind():
-            raise _Replaying("it is being replayed")
         if "numexpr" in sys.modules:
             raise _LeftToHistory("numexpr would take a restored process for a fork")
         # A replay would start its children again, and they would repeat their changes to files.
@@ -284,7 +265,9 @@ class Cuts:
             or self._links > _MAX_LINKS
         )
         if has_chain and self._cutter.has_base and not is_long:
-            self._send_delta(header, changes)
+            self._send_delta(header, changes, [])
+        elif not (has_chain or is_long) and (earlier := self._bases.own.pop(_kind_of(header), None)):
+            self._begin_at(earlier, header, changes)
         else:
             self._send_base(header, changes)
         if changes not in (self._changes, self._followed):
@@ -292,7 +275,7 @@ class Cuts:
             self.gate.wish_for_cut()
 
     def _prefers_replay(self, changes: int) -> bool:
-        if self.task and _recording.step_with_unrecorded == self.task.id and not self._is_needed:
+        if self.task and (_has_secrets() or (_recording.step_with_unrecorded == self.task.id and not self._is_needed)):
             self._followed = changes
             return True  # It has been promised that its next attempt reads afresh.
         if changes != self._changes and _is_any_thread_in_change():
@@ -303,59 +286,80 @@ class Cuts:
         self._changes = changes
         return False
 
-    def _send_delta(self, header: Header, changes: int) -> None:
+    def _begin_at(self, earlier: list[references.Stored], header: Header, changes: int) -> None:
+        """At the base of an earlier task of this worker's, since a delta takes a tenth of the time of an image."""
+        self._cutter.begin([it.image.index for it in earlier])
+        self.gate.forget_loans()
+        self._base, self._reference = earlier[0].ref._id, earlier[1].ref._id if earlier[1:] else b""
+        self._send_delta(header, changes, [it.ref for it in earlier])
+        if self._cutter.chain_bytes <= _MAX_FIRST_DELTA_BYTES:
+            self._bases.own = {_kind_of(header): earlier}
+
+    def _send_delta(self, header: Header, changes: int, bases: list[Any]) -> None:
+        """With `bases`, it is the first link of a chain."""
         delta = self._stop_and(self._cutter.cut, (), changes)
         if delta is None:
             return
         self._pause_s = delta.pause_s
-        self._charge(delta.size)
         try:
             self._check_leave()
-            if delta.has_new_needs:
+            if delta.has_new_needs or bases:
                 self._requirements = self._cutter.requirements or b""
                 _native.keep_spare_libraries(self._requirements)
             with memoryview(self._cutter) as view:
-                self._send(header, [view], [], is_base=False)
+                self._send(header, [view], bases, is_base=bool(bases))
         except Exception:
             self._cutter.end()  # The next would rest on this one.
             raise
 
     def _send_base(self, header: Header, changes: int) -> None:
-        if not memory.has_room_for_image(0):
+        is_on_disk, is_secret = not memory.has_room_for_image(0), _has_secrets()
+        if is_on_disk and (is_secret or not memory.has_room_for_image_on_disk(0)):
             raise _LeftToHistory("its machine has too little free memory for an image of it")
         self._cutter.end()
         with contextlib.ExitStack() as stack:
-            stack.callback(os.close, file := _native.memory_file("snapshot"))
-            writer = self._stop_and(functools.partial(_native.capture_image, awaits_reference=True), (file,), changes)
+            stack.callback(os.close, file := _native.disk_file() if is_on_disk else _native.memory_file("snapshot"))
+            may_share, kind = not is_on_disk, f"{header.subject}, with secrets" if is_secret else header.subject
+            capture = functools.partial(_native.capture_image, awaits_reference=may_share)
+            writer = self._stop_and(capture, (file,), changes)
             if writer is None:
                 stack.pop_all()
                 return
-            reference = self._bases.lend(writer, header.job, header.subject)
+            reference = self._bases.lend(writer, header.job, kind) if may_share else None
             written = writer.wait()
             self._check_leave()
             self._pause_s = writer.pause_s + written.cpu_s
-            self._charge(written.size if self._links else 0)  # The first says nothing of how much will change.
             self._requirements, self._links = written.requirements, 0
             self._base_bytes = max(written.size, reference.image.size if reference else 0)
             image = stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ))
-            ref = reference.ref if reference else self._bases.offer(image, header.job, header.subject)
-            self._reference = ref._id if ref else b""
-            self._send(header, [image] if reference or not ref else [], [ref] if ref else [], is_base=True)
+            own = None
+            if may_share and is_secret == _has_secrets() and (self.task or not reference):
+                own = self._bases.store(image, None if reference else (header.job, kind), is_secret=is_secret)
+            stored = [*([references.Stored(own, written)] if own else []), *([reference] if reference else [])]
+            self._base, self._reference = own._id if own else b"", reference.ref._id if reference else b""
+            self._send(header, [] if own else [image], [it.ref for it in stored], is_base=True)
+            self._bases.own = {(header.job, is_secret): stored} if own else {}
         self._cutter.begin([written.index, *([reference.image.index] if reference else [])])
         _native.keep_spare_libraries(written.requirements)
 
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
         self._held.secure()
-        self._is_reserve = (self._is_reserve and not CoveredChanges.has_any()) or self._held.prefers_replay()
+        self._is_reserve = (
+            (self._is_reserve and not CoveredChanges.has_any()) or self._is_partial or self._held.prefers_replay()
+        )
         made.sync(made.unsynced())  # No replay will make them again.
         header, self._links = (
-            header._replace(requirements=self._requirements, reference=self._reference, held=self._held.expected),
+            header._replace(
+                requirements=self._requirements, base=self._base, reference=self._reference, held=self._held.expected
+            ),
             self._links + 1,
         )
-        link: Any = CHAIN_TAG, [pickle.dumps(header) if is_base or header != self._header else b""], state, refs
+        stream = [pickle.dumps(header) if is_base or header != self._header else b""]
         self._header, outside.is_cut_in_reserve = header, self._is_reserve
-        if not self.gate.send(link, is_base=is_base, is_reserve=self._is_reserve):
-            raise _NotKept("its node has not kept the last one")
+        with sealing.sealed(state, is_secret=_has_secrets()) as buffers:
+            link: Any = CHAIN_TAG, stream, buffers, refs
+            if not self.gate.send(link, is_base=is_base, is_reserve=self._is_reserve, is_optional=self._is_optional):
+                raise _NotKept("its node has not kept the last one")
 
     def _stop_and(self, capture: Callable[..., Any], args: tuple[Any, ...], changes: int) -> Any:
         """Returns what `capture` does, or None in a restored process."""
@@ -375,6 +379,7 @@ class Cuts:
         return self._come_back(outcome, hooks, *before) if isinstance(outcome, Resumed) else outcome
 
     def _capture_what_can_be(self, capture: Callable[..., Any], options: dict[str, Any], changes: int) -> Any:
+        self._is_partial = False
         while True:
             try:
                 return capture(gated=(self.gate, self.gate.changes if self._is_reserve else changes), **options)
@@ -382,8 +387,10 @@ class Cuts:
                 number, target = getattr(refusal, "descriptor", None) or (-1, "")
                 if target.startswith("socket:") and not options.get("carries_sockets"):
                     options["carries_sockets"] = True
-                elif self._leaves_devices and _DEVICES.match(target) and _is_yet_to_leave(number, target, options):
-                    options["leave_fds"].append(number)
+                elif target.endswith(" (deleted)") and _carry_removed(number, options):
+                    pass
+                elif self._leaves_obstacles and _leave_out(refusal, options):
+                    self._is_partial = True
                 else:
                     raise
                 self.gate.give_up()
@@ -423,6 +430,15 @@ class Cuts:
 _FAULTS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.SIGABRT, signal.SIGTRAP, signal.SIGSYS}
 
 
+def _has_secrets() -> bool:
+    """An actor's are in its checkpoints anyway."""
+    return headers.is_task_or_script() and Noise.may_have_secrets()
+
+
+def _kind_of(header: Header) -> tuple[str, bool]:
+    return header.job, _has_secrets()
+
+
 def _retries_after(refusal: Exception) -> int:
     if isinstance(refusal, _LeftToHistory):
         return 0
@@ -431,10 +447,24 @@ def _retries_after(refusal: Exception) -> int:
     return _PASSING_RETRIES if getattr(refusal, "is_passing", False) else _RETRIES
 
 
-def _is_yet_to_leave(number: int, target: str, options: dict[str, Any]) -> bool:
-    """It may be a child's."""
-    is_own = any((it.number, it.path) == (number, target) for it in _native.open_descriptors())
-    return is_own and number not in options["leave_fds"]
+def _carry_removed(descriptor: int, options: dict[str, Any]) -> bool:
+    """Like the next, it returns whether that has changed the options."""
+    return _add(options, "removed_files", os.fstat(descriptor).st_ino)
+
+
+def _leave_out(refusal: _native.SnapshotDeclined, options: dict[str, Any]) -> bool:
+    """A restored process gets an error if it uses the thing."""
+    if refusal.mapping:
+        return _add(options, "leave_mappings", refusal.mapping)
+    number, target = getattr(refusal, "descriptor", None) or (-1, "")
+    is_own = any((it.number, it.path) == (number, target) for it in _native.open_descriptors())  # Or else a child's.
+    return is_own and _add(options, "leave_fds", number)
+
+
+def _add(options: dict[str, Any], name: str, thing: object) -> bool:
+    before = options.get(name, [])
+    options[name] = [*before, thing]
+    return thing not in before
 
 
 def _name_thread() -> None:

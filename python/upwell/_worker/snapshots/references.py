@@ -13,6 +13,7 @@ from upwell import _errors, _native
 from upwell._process import process
 from upwell._recording import unrecorded
 from upwell._worker.checkpoints.contents import NO_STEP
+from upwell._worker.snapshots import sealing
 from upwell._worker.snapshots.pace import sleep_while
 from upwell.exceptions import RayError
 
@@ -62,16 +63,19 @@ def give(session: Session, ref: ObjectRef[Any], writer: ImageWriter) -> Stored |
 
 def _image_at(session: Session, ref: ObjectRef[Any]) -> Any:
     values: Any = session.get([ref], _READ_PATIENCE_S)
-    return None if values is None or _errors.is_error(values[0]) else values[0][2][0]
+    buffers = None if values is None or _errors.is_error(values[0]) else sealing.unsealed(values[0][2])
+    return buffers[0] if buffers else None
 
 
 class ChainBases:
-    """Does the same for the bases of chains, which are no objects. So the first is put, to be the reference."""
+    """Does the same for the bases of chains, which need be no objects. The first is put, to be the reference."""
 
     def __init__(self, session: Session) -> None:
         self._session = session
         self._held: ObjectRef[Any] | None = None
         """The last reference. To let go of it is an output, which would take another cut."""
+        self.own: dict[tuple[str, bool], list[Stored]] = {}
+        """This process's last base and its reference, by the job and by whether they are sealed."""
 
     def lend(self, writer: ImageWriter, job: str, subject: str) -> Stored | None:
         def look() -> Stored | None:
@@ -82,18 +86,19 @@ class ChainBases:
         self._held = reference.ref if reference else None
         return reference
 
-    def offer(self, image: Any, job: str, subject: str) -> ObjectRef[Any] | None:
-        """Stores a whole image. None if that was refused."""
+    def store(self, image: Any, siblings: tuple[str, str] | None, *, is_secret: bool) -> ObjectRef[Any] | None:
+        """None if that was refused. A whole image is offered to the `siblings` of that job and subject."""
 
-        def store() -> ObjectRef[Any] | None:
-            ref = self._session.put((0, [b""], [image], []))
+        def put() -> ObjectRef[Any] | None:
+            with sealing.sealed([image], is_secret=is_secret) as buffers:
+                ref = self._session.put((0, [b""], buffers, []))
             if _image_at(self._session, ref) is None:
                 return None
-            find(self._session, job, subject, ref, 0)
+            if siblings:
+                find(self._session, *siblings, ref, 0)
             return ref
 
-        self._held = self._aside(store) if len(image) <= _MAX_BYTES else None
-        return self._held
+        return self._aside(put) if len(image) <= _MAX_BYTES else None
 
     def _aside(self, work: Callable[[], _T]) -> _T | None:
         """On a thread whose requests pass the gate, which is closed until the cut has been sent."""

@@ -18,7 +18,7 @@ from upwell._process import Package, process
 from upwell._worker import unwinding
 from upwell._worker.checkpoints import own_files
 from upwell._worker.inputs import disks
-from upwell._worker.snapshots import first_release, headers, memory
+from upwell._worker.snapshots import first_release, headers, memory, sealing
 from upwell._worker.snapshots.pace import sleep_while
 from upwell._worker.snapshots.writing import CHAIN_TAG, TAG, Header, Origin, Writing, images_of
 from upwell._worker.templates import NODES_VARIABLES
@@ -70,6 +70,10 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             taken |= unpack_again(Package(digest, adopt(archive)), header.job, session, header.shelves)
     lost = [path for path, disk in header.made.items() if order.has_fallback and disks.is_lost(path, disk)]
     lost += [path for path in header.needed if order.has_fallback and not disks.exists(path)]
+    states = [sealing.unsealed(link[2]) for link in (checkpoint, *links)] if tag == CHAIN_TAG else [changes]
+    lost += [sealing.LACK] if any(it is None for it in states) else []
+    # A chain whose base is an object has only deltas.
+    changes, *later = (it or [] for it in ([None, *states] if tag == CHAIN_TAG and header.base else states))
     while True:
         engine = first_release.engine_for(header.requirements)
         files = own_files.put_back(header.files) if header.files and not lost else None
@@ -83,7 +87,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         if not (lacks := engine.lacks or lacks):
             _check_held_files(header, files)
             bases, deltas, origin = _fetch(session, header)
-            images, deltas = [*changes, *bases], [*deltas, *(link[2][0] for link in links)]
+            images, deltas = [*changes, *bases], [*deltas, *(state[0] for state in later if state)]
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
             handover, descriptors = capturer.hand_over()
             put_back = [each for path in header.outputs for each in disks.absent(path)]

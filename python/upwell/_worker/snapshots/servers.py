@@ -1,7 +1,6 @@
-"""A job that serves is sent what no history has, so only a cut can bring it back. Each of its answers waits for one.
+"""Has each answer of a server in Python wait for a cut, on a node with no net. Elsewhere see `noise/servers.rs`.
 
-Its listeners are then bound again, and its clients find their connections reset. Any other socket still keeps it from
-having cuts: what native code sends is not seen here, and a connection that the job has made is better replayed.
+Its listeners are then bound again, and its clients find their connections reset.
 """
 
 from __future__ import annotations

@@ -274,40 +274,45 @@ class Snapshotter:
         if not self._is_capturing and threading.current_thread() is threading.main_thread() and files.has_lost_map():
             moments.at_next(frame, take)
 
-    def _consider_threads(self, is_reply: bool) -> bool:
-        """A constructor's have only set things up, as MuJoCo's compile its model. A task's result needs no cut."""
-        is_constructing = thread.run is not None and thread.run.kind == "constructor"
-        if is_constructing or self._is_capturing or (is_reply and process.actor is None):
+    def _consider_threads(self, is_reply: bool, has_raced: bool) -> bool:
+        """A constructor's native ones only set things up, as MuJoCo's do its model. A task's result needs no cut."""
+        is_constructing = thread.run is not None and thread.run.kind == "constructor" and not has_raced
+        if is_constructing or (self._is_capturing and not has_raced) or (is_reply and process.actor is None):
             return False
         self.cuts.begin()
         return True
 
     def _take_for_noise(self) -> None:
-        """Ahead of a call or an item. If it fails, an actor is still checkpointed with its reply."""
+        """Ahead of a call or an item. That gets a savepoint, or else it and all later ones get cuts."""
         run, actor, task = thread.run, process.actor, self.cuts.task
+        is_main = threading.get_ident() == threading.main_thread().ident
+        if self._is_capturing and is_main:
+            return None
         if task and _recording.step_with_unrecorded == task.id:
-            return None if self._is_capturing else self.cuts.begin()
-        if threading.get_ident() != threading.main_thread().ident or (actor and actor.background):
+            if task.replaying and Recorder.is_replaying():
+                self._performer.report_read_afresh()
+            return self.cuts.begin()
+        if not is_main or (actor and actor.background):
             return None if self._is_capturing or self.capturer.is_under_way() else self.cuts.begin(is_needed=True)
-        if run is None or run.deterministic or run.finished or self._is_capturing:
-            return
-        if time.monotonic() < self._noise_waits_until_s:
-            return
-        if actor and not (hasattr(actor, "settings") and actor.has_images_with_replies()):
-            return
+        if run is None or run.deterministic or run.finished or (actor and not hasattr(actor, "settings")):
+            return None
         if self.obstacle() or Recorder.is_replaying():
-            return
-        if is_task_or_script() and _recording.has_secrets(run.id):
-            return
+            return None
+        if time.monotonic() < self._noise_waits_until_s or (actor and not actor.has_images_with_replies()):
+            return self.cuts.begin()
+        if is_task_or_script() and Noise.may_have_secrets():
+            return self.cuts.begin()
         self._is_for_noise, began_s = True, time.monotonic()
         try:
             if scratch.is_in_use(run) or not self._take_clear_of_noise(run):
+                self.cuts.begin()
                 Noise.note()
                 self._noise_waits_until_s = began_s + (time.monotonic() - began_s) / _FAILING_SHARE
         finally:
             self._is_for_noise = False
             if _recording.pause.hides_noise:
                 Noise.note()
+        return None
 
     def _take_clear_of_noise(self, run: Run) -> bool:
         Noise.take()

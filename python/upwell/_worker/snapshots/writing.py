@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell import _errors, _native
 from upwell._worker.inputs import made
 from upwell._worker.leftovers import Forks
-from upwell._worker.snapshots import references
+from upwell._worker.snapshots import references, sealing
 from upwell._worker.snapshots.deltas import Deltas, Taken
 from upwell._worker.snapshots.machines import Machines, Needs
 from upwell._worker.snapshots.pace import sleep_while
@@ -248,4 +248,7 @@ def images_of(session: Session, bases: list[ObjectRef[Any]]) -> list[Any]:
     values: list[Any] = session.get(bases, None) if bases else []
     for value in filter(_errors.is_error, values):
         raise _errors.exception_of(value)
-    return [image for value in values for image in value[2]]
+    images = [sealing.unsealed(value[2]) for value in values]
+    if None in images:
+        raise OSError(f"this node lacks {sealing.LACK}")
+    return [image for each in images for image in each or ()]

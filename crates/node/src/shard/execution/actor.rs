@@ -203,8 +203,11 @@ impl Host {
     pub fn has_caught_up(&self, job: &Job) -> bool {
         let is_finished = |index| job.step(index).is_some_and(|step| matches!(step.progress, Progress::Finished(_)));
         let Some(next) = self.next.filter(|_| !self.is_restoring) else { return false };
-        (self.is_from_cut || !(next..self.inherited_end).any(is_finished))
-            && self.background_replayed.as_ref().is_none_or(Matcher::is_done)
+        (self.is_from_cut || !(next..self.inherited_end).any(is_finished)) && self.has_background_caught_up()
+    }
+
+    pub fn has_background_caught_up(&self) -> bool {
+        self.background_replayed.as_ref().is_none_or(Matcher::is_done)
     }
 
     /// Whether the step needs no order: it is never to run, or else the process that was restored has it already.
@@ -575,7 +578,7 @@ impl Host {
 
     /// Whether its background has caught up, and no checkpoint has counted its holds.
     pub fn may_background_let_go(&self) -> bool {
-        !self.is_copying_checkpoint() && self.background_replayed.as_ref().is_none_or(Matcher::is_done)
+        !self.is_copying_checkpoint() && self.has_background_caught_up()
     }
 
     pub fn is_copying_checkpoint(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::{Branch, Reply};
-use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
+use upwell_protocol::{Digest, Lsn, SessionId, Spec, TaskId, Time};
 use upwell_scheduler::Spell;
 use upwell_store::tables::{Act, Answer, By, Event, Job, Progress, Slot, Step, StepId};
 
@@ -68,6 +68,8 @@ pub(crate) struct Attempt {
     has_threads: bool,
     /// Its process has run other tasks, whose caches may change what it asks.
     pub is_warm: bool,
+    /// It has read what no log has, so that its differences are not those of a cache.
+    pub has_read_afresh: bool,
     /// Its process is not to be heard any more, since it may have been given a wrong reply, or would be.
     pub must_end: bool,
     matcher: Matcher,
@@ -117,6 +119,7 @@ impl Attempt {
             has_differed: false,
             has_threads: step.is_some_and(|step| step.history.iter().any(|event| event.branch != Branch::MAIN)),
             is_warm: false,
+            has_read_afresh: false,
             must_end: false,
             matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
         }
@@ -196,6 +199,10 @@ impl Attempt {
 
     pub fn owes_calls(&self, step: &Step) -> bool {
         self.matcher.has_calls(&step.history)
+    }
+
+    pub fn owes_call_like(&self, step: &Step, spec: &Spec) -> bool {
+        self.unrepeated(step).any(|event| step.callee_of(event) == Some(&spec.label))
     }
 
     /// The logged requests that it has not repeated, in order.

@@ -23,14 +23,28 @@ fn job_on(executor: &Executor, worker: SessionId) -> Option<TaskId> {
 /// IDs, and is sent no finished call. So this one must have nothing left to replay.
 pub(crate) fn can_keep(ledger: &Ledger, executor: &Executor, worker: SessionId, cut: &Cut) -> bool {
     let Some(job) = job_on(executor, worker).and_then(|id| ledger.tables().job(id)) else { return false };
-    let has_caught_up = |attempt: &Attempt| !attempt.is_behind_history(job);
+    let is_whole = has_caught_up(executor, job, |attempt| {
+        job.step(attempt.step.index).is_none_or(|step| attempt.has_more_to_replay(step))
+    });
+    is_whole && (cut.is_base || job.has_chain()) && !job.spec().keeps_no_history() && !job.is_dead()
+}
+
+fn has_caught_up(executor: &Executor, job: &Job, is_behind: impl Fn(&Attempt) -> bool) -> bool {
     let steps: Vec<_> = match executor.hosts.get(&job.spec().id) {
         Some(host) if !host.has_caught_up(job) => return false,
         Some(host) => host.in_flight.iter().filter_map(|sent| Some(job.step(sent.index)?.spec.id)).collect(),
         None => vec![job.spec().id],
     };
-    let is_whole = steps.iter().all(|step| executor.attempts.get(step).is_some_and(has_caught_up));
-    is_whole && (cut.is_base || job.has_chain()) && !job.spec().keeps_no_history() && !job.is_dead()
+    steps.iter().all(|step| executor.attempts.get(step).is_some_and(|attempt| !is_behind(attempt)))
+}
+
+/// For a new output of the step. If one thread makes that while another is still replaying, no cut can go with it, and
+/// it would outdate the reserve. If this returns true, the job goes on from there, and its worker must be heard no more.
+pub(crate) fn outruns_replay(cx: &mut Context, ledger: &mut Ledger, executor: &Executor, step: StepId) -> bool {
+    let Some(job) = ledger.tables().job(step.job).filter(|job| job.has_reserve() && !job.has_call_on_trial()) else {
+        return false;
+    };
+    !has_caught_up(executor, job, |attempt| attempt.is_behind_history(job)) && turn_to_reserve(cx, ledger, step.job)
 }
 
 /// Follows the cut's requests. One that is not kept breaks the chain, since each delta rests on the last.
@@ -45,10 +59,12 @@ pub(crate) fn record(
     let job = job_on(executor, worker).and_then(|id| ledger.tables().job(id)).filter(|job| !job.is_dead());
     let Some(job) = job else { return cx.reply(worker, Reply::Cut { is_kept: false }) };
     // One that has no attempt had failed before the process was restored.
-    let attempts = begun.iter().filter_map(|step| executor.attempts.get(step)).filter(|it| it.session == worker);
+    let mut attempts = begun.iter().filter_map(|step| executor.attempts.get(step)).filter(|it| it.session == worker);
     let place =
         |it: &Attempt| job.is_open(it.step.index).then_some(Begun { index: it.step.index, outputs: it.outputs });
-    let begun: Option<Vec<_>> = attempts.map(place).collect();
+    let begun: Option<Vec<_>> = attempts.clone().map(place).collect();
+    // Its requests may have had the last items to be repeated.
+    let may_keep = may_keep && attempts.all(|attempt| attempt.items >= job.yielded(attempt.step.index));
     let fits = |begun: &Vec<_>| may_keep && (is_base || job.has_chain()) && (job.actor.is_some() || !begun.is_empty());
     // A replay may offer a base too soon, and may yet need the reserve.
     let is_broken = job.has_chain() && !(is_base && job.has_reserve());

@@ -106,12 +106,12 @@ impl Replay<'_> {
         }
         if let Asks::Submission(spec) = question.asks
             && must_be_exact(step)
-            && self.attempt.unrepeated(step).any(|event| step.callee_of(event) == Some(&spec.label))
+            && self.attempt.owes_call_like(step, spec)
         {
             self.fail_as_crashed(cx, ledger);
             return None;
         }
-        let may_go_on = policy(job, step, true) == OnDivergence::GoOn;
+        let may_go_on = self.policy(job, step, true) == OnDivergence::GoOn;
         if may_go_on && can_begin_again(job, step) && self.attempt.doubts(step, question) {
             return None;
         }
@@ -119,6 +119,8 @@ impl Replay<'_> {
         // One more call is no harm in itself. A logged one that is never repeated is reported at the end.
         let is_strict = job.demand().on_divergence == Some(OnDivergence::Fail)
             && self.attempt.unrepeated(step).any(|event| event.branch == question.branch && event.is_call());
+        let is_strict = is_strict
+            || (!may_go_on && matches!(question.asks, Asks::Submission(it) if self.attempt.owes_call_like(step, it)));
         if let (Some(_), Asks::Submission(spec)) = (&alike, question.asks) {
             if !self.attempt.has_warned {
                 cx.reply(self.attempt.session, Reply::Differed);
@@ -176,7 +178,7 @@ impl Replay<'_> {
     pub fn pass_over_items(&mut self, cx: &mut Context, ledger: &mut Ledger) -> bool {
         let id = self.attempt.step;
         let may_differ =
-            |(job, step): (&Job, &Step)| policy(job, step, true) == OnDivergence::GoOn && !must_be_exact(step);
+            |(job, step): (&Job, &Step)| self.policy(job, step, true) == OnDivergence::GoOn && !must_be_exact(step);
         let goes_on = ledger.tables().job(id.job).zip(ledger.tables().step(id)).is_some_and(may_differ);
         if goes_on {
             self.judge(cx, ledger, &Difference::Items);
@@ -199,6 +201,12 @@ impl Replay<'_> {
             _ => self.attempt.unrepeated(step).any(|event| matches!(event.answer, Answer::Made(_))),
         };
         self.attempt.replaying && tables.cancellation(id).is_none() && tables.step(id).is_some_and(differs)
+    }
+
+    /// To go on would mix two runs of a task that has read afresh. One that kept crashing has been made to differ.
+    fn policy(&self, job: &Job, step: &Step, is_unseen: bool) -> OnDivergence {
+        let would_mix = self.attempt.has_read_afresh && !step.has_redrawn() && !step.has_seen_marker();
+        policy(job, step, is_unseen && !would_mix)
     }
 
     fn has_warned(&self, step: &Step) -> bool {
@@ -255,7 +263,7 @@ impl Replay<'_> {
         // What a worker reports may be about the turns of calls that have been answered.
         let is_reported = job.actor.is_some() && matches!(difference, Difference::Reported(_));
         let is_unseen = step.progress == Progress::Open && !is_reported;
-        let (text, failure) = match (policy(job, step, is_unseen), &job.actor) {
+        let (text, failure) = match (self.policy(job, step, is_unseen), &job.actor) {
             (OnDivergence::GoOn, _) if self.has_warned(step) => return,
             (OnDivergence::GoOn, _) => (going_on(job, step, difference), None),
             (OnDivergence::Fail, Some(actor)) => {

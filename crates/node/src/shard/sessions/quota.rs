@@ -3,7 +3,7 @@
 //! One that goes with a reply may be the only record of what the call did. If every reply has one, the call fails and its
 //! worker goes on: nothing shows what it did until a later checkpoint has been kept. Any other such reply, like what a
 //! step has read, can be refused only by ending the worker. So it waits for longer first.
-//! A cut holds its outputs back while it waits. If it is refused, they are left to the job's history.
+//! So does a cut, with all its outputs, unless it is optional.
 
 use upwell_protocol::session::{Op, PutKind, Request, Warning};
 use upwell_protocol::{Body, CallerId, Duration, Failure, Kind, Lsn, Need, SessionId, Time, Value};
@@ -29,8 +29,8 @@ const REPORT_LAG: Duration = Duration::from_millis(300);
 /// Other shards may be filling the same disks just as fast.
 const BURST_RIVALS: u64 = 4;
 
-/// A chain is begun only with room for its base, its deltas and the base that follows them. It must leave this much
-/// too, since a job can do without one but not without its history.
+/// An optional chain is begun only with room for its base, its deltas and the base that follows them. It must leave this
+/// much too, since its job can do without one but not without its history.
 const CHAIN_RATIO: u64 = 3;
 const CHAIN_RESERVE_BYTES: u64 = 256 << 20;
 
@@ -111,19 +111,6 @@ pub(super) fn rule(
         caller.short_since = None;
         return Ruling::Serve;
     }
-    if let Op::Cut(cut) = &request.op {
-        let is_new_base = cut.is_base && cut.state.blob().is_none_or(|blob| desk.keeper.progress(blob.id).is_none());
-        if is_new_base {
-            let shortage = cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes(&request.op), Need::Data);
-            return shortage.map_or(Ruling::Serve, Ruling::Refuse);
-        }
-        let Some(failure) = shortage_for(cx, desk, &cut.state, Need::Data) else { return Ruling::Serve };
-        if caller.short_since.is_none() {
-            desk.ledger.snapshots.want_room(cx.now);
-        }
-        let is_patient = cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE;
-        return if is_patient { Ruling::Wait } else { Ruling::Refuse(failure) };
-    }
     let attempt = desk.executor.attempt(session, request.within).map(|attempt| (attempt.step, attempt.replaying));
     let (tables, is_replaying) = (desk.ledger.tables(), attempt.is_some_and(|(_, replaying)| replaying));
     let is_open = attempt.is_none_or(|(step, _)| tables.job(step.job).is_some_and(|job| job.is_open(step.index)));
@@ -135,6 +122,20 @@ pub(super) fn rule(
     let saves_every_call = actor.and_then(|spec| spec.extras.as_ref()).is_some_and(|it| it.saves_every_call);
     let may_fail = saves_every_call && step.is_some_and(|it| matches!(it.kind, Kind::Call(_)) && !it.deterministic);
     let class = actor.map(|spec| spec.label.clone()).unwrap_or_default();
+
+    if let Op::Cut(cut) = &request.op {
+        if cut.is_optional {
+            let is_new = cut.state.blob().is_none_or(|blob| desk.keeper.progress(blob.id).is_none());
+            let shortage = cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes(&request.op), Need::Data);
+            return shortage.filter(|_| is_new).map_or(Ruling::Serve, Ruling::Refuse);
+        }
+        let Some(failure) = shortage_for(cx, desk, &cut.state, Need::Upkeep) else {
+            caller.short_since = None;
+            return Ruling::Serve;
+        };
+        let text = format!("The outputs of a task or an actor wait for its cut, since {failure}.");
+        return make_room(cx, desk, caller, driver, Warning { key: "no room for a cut".into(), text }, failure);
+    }
 
     let is_logged = is_open && !actor.is_some_and(|spec| spec.keeps_no_history());
     let lack = |size_bytes| cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, Need::Upkeep);
@@ -150,13 +151,9 @@ pub(super) fn rule(
         }
         let is_question = matches!(request.op, Op::MayRecord(_));
         let raises = is_question && !desk.executor.may_abort(desk.ledger, request.within);
-        if caller.short_since.is_none() {
-            desk.ledger.snapshots.want_room(cx.now);
-        }
-        desk.executor.give_up_fallbacks(cx, desk.ledger);
         let text = format!("A task or call waits to record what it has read, since {failure}.");
         let warning = Warning { key: "no room for inputs".into(), text };
-        return match wait_or_abort(cx, desk, caller, driver, warning, failure) {
+        return match make_room(cx, desk, caller, driver, warning, failure) {
             Ruling::Abort(failure) if raises => Ruling::Refuse(failure),
             ruling => ruling,
         };
@@ -213,6 +210,22 @@ pub(super) fn rule(
     refusal.map_or(Ruling::Serve, |failure| refuse(desk, request, asker, failure))
 }
 
+/// And waits for that, as [`wait_or_abort`] does.
+fn make_room(
+    cx: &mut Context,
+    desk: &mut Desk,
+    caller: &mut Caller,
+    driver: Option<CallerId>,
+    warning: Warning,
+    failure: Failure,
+) -> Ruling {
+    if caller.short_since.is_none() {
+        desk.ledger.snapshots.want_room(cx.now);
+    }
+    desk.executor.give_up_fallbacks(cx, desk.ledger);
+    wait_or_abort(cx, desk, caller, driver, warning, failure)
+}
+
 fn wait_or_abort(
     cx: &mut Context,
     desk: &mut Desk,
@@ -250,7 +263,7 @@ fn size_bytes(op: &Op) -> u64 {
     match op {
         Op::Submit { spec, .. } => spec.args.len() as u64,
         Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => bytes_of(value),
-        Op::Cut(cut) if cut.is_base => CHAIN_RATIO * bytes_of(&cut.state) + CHAIN_RESERVE_BYTES,
+        Op::Cut(cut) if cut.is_base && cut.is_optional => CHAIN_RATIO * bytes_of(&cut.state) + CHAIN_RESERVE_BYTES,
         Op::Cut(cut) => bytes_of(&cut.state),
         Op::Yield(yielded) => yielded.item.as_ref().map_or(0, bytes_of),
         Op::Finish(finish) => {

@@ -253,7 +253,14 @@ impl Desk<'_> {
                     (replay.ends_otherwise(self.ledger, finish.digest) && replay.turns_to_reserve(cx, self.ledger))
                         || (has_failed && replay.doubts_error(self.ledger))
                 });
-                if must_end {
+                let is_open =
+                    |step: &StepId| self.ledger.tables().job(step.job).is_some_and(|it| it.is_open(step.index));
+                let call = if let By::Step { step, .. } = by { Some(step).filter(|it| it.index > 0) } else { None };
+                if must_end
+                    || call
+                        .filter(is_open)
+                        .is_some_and(|call| cuts::outruns_replay(cx, self.ledger, self.executor, call))
+                {
                     self.end_process(asker);
                 } else if let Some(task) = reader.task {
                     self.executor.finish(cx, self.ledger, self.keeper, task, finish);
@@ -268,7 +275,9 @@ impl Desk<'_> {
                         self.ledger.tables().job(step.job).filter(|job| is_news(job, step.index, &yielded))
                 {
                     let differs = yielded.index < job.yielded(step.index);
-                    if differs && cuts::turn_to_reserve(cx, self.ledger, step.job) {
+                    if (differs && cuts::turn_to_reserve(cx, self.ledger, step.job))
+                        || cuts::outruns_replay(cx, self.ledger, self.executor, step)
+                    {
                         return self.end_process(asker);
                     }
                     let replay = self.executor.replay(id.session, reader.task).filter(|_| differs);
@@ -304,6 +313,11 @@ impl Desk<'_> {
             Op::Unsure => {
                 if let Some(host) = self.executor.host_on(id.session) {
                     host.is_unsure = true;
+                }
+            }
+            Op::ReadAfresh => {
+                if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
+                    attempt.has_read_afresh = true;
                 }
             }
             Op::Retire => self.interruptions.retire(self.executor, id.session),
@@ -511,9 +525,16 @@ impl Desk<'_> {
         let ReadId { session, number } = asker.id;
         let Some(mut replay) = self.executor.replay(session, asker.reader.task) else {
             let host = self.executor.host_on(session).filter(|host| host.trial.is_some());
-            let past = host.filter(|host| host.background_replayed.as_ref().is_none_or(|it| it.is_done()));
+            let past = host.filter(|host| host.has_background_caught_up());
             if let (Some(actor), Asks::Submission(_)) = (past.map(|host| host.job), asks)
                 && unwinding::fails_trial(cx, self.ledger, self.executor, actor)
+            {
+                self.end_process(asker);
+                return proposed;
+            }
+            let is_new = self.executor.host_on(session).is_some_and(|host| host.has_background_caught_up());
+            if let (true, By::Step { step, .. }, Asks::Submission(_)) = (is_new, asker.by, asks)
+                && cuts::outruns_replay(cx, self.ledger, self.executor, step)
             {
                 self.end_process(asker);
                 return proposed;
@@ -536,6 +557,7 @@ impl Desk<'_> {
         };
         if matches!((&verdict, asks), (Verdict::New(_), Asks::Submission(_)))
             && (unwinding::fails_trial(cx, self.ledger, self.executor, step.job)
+                || cuts::outruns_replay(cx, self.ledger, self.executor, step)
                 || (asks.is_call() && unwinding::ends_stray_task(cx, self.ledger, self.executor, step)))
         {
             self.end_process(asker);
