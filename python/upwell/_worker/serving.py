@@ -32,7 +32,7 @@ from upwell._recording import Excuse, told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, leftovers, noise, randomness, unwinding
 from upwell._worker.actors import HostedActor
-from upwell._worker.inputs import appends, maps, owned, queues
+from upwell._worker.inputs import appends, maps, owned, queues, races
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -208,6 +208,8 @@ class Worker:
                     self.snapshots.cuts.task = run
                     _take_races()
                     if run.replaying:
+                        if races.has_waiters:
+                            races.note_waiters()
                         unwinding.begin(self._performer, run)
                 else:
                     assert process.actor is not None

@@ -14,8 +14,8 @@ from types import FrameType
 from typing import Any
 
 from upwell import _objects
-from upwell._native import Races
-from upwell._process import process
+from upwell._native import Performer, Races, Recorder
+from upwell._process import attached, process
 from upwell._worker.inputs import sites
 from upwell._worker.inputs.sites import Author
 from upwell._worker.overlap.spawning import here
@@ -31,6 +31,7 @@ class _Here(threading.local):
 
 
 _here = _Here()
+has_waiters = False
 
 
 def install() -> None:
@@ -54,13 +55,22 @@ def is_harmless(thread: threading.Thread) -> bool:
 
 def prelude(starter: FrameType | None, *, is_daemon: bool) -> Callable[[], None] | None:
     """What a thread that is being started must do first, if anything. It must then call `end_thread` last."""
+    global has_waiters
     if not _is_programs():
         return None
     is_traced = threading.gettrace() or threading.getprofile()
     if is_daemon and process.actor is None and starter and sites.is_by(starter, Author.USER) and not is_traced:
+        has_waiters = True
+        note_waiters()
         return _Trial().begin
     Races.note()
     return _begin_racer
+
+
+def note_waiters() -> None:
+    """A replay that differs may do so for their order, and must then fail rather than mix two runs."""
+    if Recorder.is_replaying():
+        Performer(attached().session).report_read_afresh()
 
 
 def end_thread() -> None:
