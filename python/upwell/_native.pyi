@@ -748,6 +748,10 @@ class Noise:
         """Ahead of a change to the outside."""
 
     @staticmethod
+    def note_left_children(children: list[int], /) -> None:
+        """A process that is restored without them finds them killed."""
+
+    @staticmethod
     def has_served() -> bool: ...
     @staticmethod
     def excuse_connections() -> None:

@@ -100,6 +100,9 @@ class Script:
         _stand_in_for_exits()
         process.snapshot_hooks.append(_EngineDescriptors(self._output))
 
+    def may_have_cuts(self) -> bool:
+        return not self.live_runs and not self._ending.locked()
+
     def note_own_signal(self, number: int) -> None:
         """A script that passes on a signal from outside has not chosen to end. Its machine may be going down."""
         if number not in _REQUESTS_TO_END or number in signal.pthread_sigmask(signal.SIG_BLOCK, []):
@@ -200,6 +203,7 @@ class Script:
         with contextlib.suppress(OSError):
             os.setpgid(0, 0)
         thread.run = None  # So no savepoint is taken from here on.
+        process.end_cuts()
         self._output.end(status % 256, is_orderly, successor)
 
     def _stop(self) -> NoReturn:

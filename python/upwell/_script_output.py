@@ -10,6 +10,7 @@ import signal
 import sys
 import tempfile
 import threading
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 from upwell import _descriptors, _script_files
@@ -135,6 +136,15 @@ class _Stream:
         os.dup2(writing, self.descriptor)
         os.close(writing)
 
+    def divert_again(self, rest: bytes) -> None:
+        """In a restored process."""
+        os.close(self.pipe)
+        os.close(self.file)
+        self.divert(rest)
+
+    def descriptors(self) -> list[int]:
+        return [self.descriptor, self.pipe, self.file]
+
     def list_pieces(self) -> None:
         """Once the file is to lack some of them."""
         if len(self.ids) < len(self.pieces):
@@ -148,12 +158,43 @@ class _Stream:
         return os.pread(self.file, max(0, end - start), start)
 
 
+class _InCuts:
+    """The snapshot hook of an `Output` for a cut, which stops neither of its threads: they may wait for it."""
+
+    def __init__(
+        self, streams: Sequence[_Stream], spoolers: Callable[[], list[int]], start: Callable[[], None]
+    ) -> None:
+        self._streams, self._spoolers_descriptors, self._start = streams, spoolers, start
+        self._rests = [bytearray() for _ in streams]
+        self._starts = [0 for _ in streams]
+
+    def before_snapshot(self) -> list[int]:
+        for index, stream in enumerate(self._streams):
+            rest = self._unsaved(index)
+            rest += stream.read(self._starts[index] + len(rest), stream.size_bytes())
+        return [*self._spoolers_descriptors(), *(each for stream in self._streams for each in stream.descriptors())]
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        if is_restored:
+            for index, stream in enumerate(self._streams):
+                stream.divert_again(bytes(self._unsaved(index)))
+            self._start()
+
+    def _unsaved(self, index: int) -> bytearray:
+        start = self._streams[index].saved_bytes
+        del self._rests[index][: start - self._starts[index]]
+        self._starts[index] = start
+        return self._rests[index]
+
+
 class Output:
     def __init__(self, session: Session, name: str, run: Run, checkpoint: Outgoing | None) -> None:
         self._session, self._name, self._driver, self._step = session, name, run.driver, run.id
         self._checkpoint = checkpoint
         self._streams = _Stream(1, run.driver), _Stream(2, run.driver)
         self._rests: list[bytes] = []
+        self.for_cuts = _InCuts(self._streams, lambda: self.spoolers_descriptors, self._start)
+        self._thread = threading.Thread(name="upwell-relay")
         self._start()
         process.snapshot_hooks.append(self)
 
@@ -177,13 +218,11 @@ class Output:
         self._spooler.stop()
         self._stop_relaying()
         self._rests = [stream.read(stream.saved_bytes, stream.size_bytes()) for stream in self._streams]
-        return [each for stream in self._streams for each in (stream.descriptor, stream.pipe, stream.file)]
+        return [each for stream in self._streams for each in stream.descriptors()]
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         for stream, rest in zip(self._streams, self._rests, strict=True) if is_restored else ():
-            os.close(stream.pipe)
-            os.close(stream.file)
-            stream.divert(rest)
+            stream.divert_again(rest)
         self._rests = []
         self._start()
 
@@ -193,9 +232,11 @@ class Output:
             with _descriptors.out_of_the_way():
                 self._spooler = Spooler([(stream.pipe, stream.file) for stream in self._streams])
             self._prepare_ending()
-            self._source, self._is_over = f"{self._name} pid={os.getpid()}", threading.Event()
-            self._thread = threading.Thread(target=self._relay, name="upwell-relay", daemon=True)
-            self._thread.start()
+            self._source = f"{self._name} pid={os.getpid()}"
+            if not self._thread.is_alive():
+                self._is_over = threading.Event()
+                self._thread = threading.Thread(target=self._relay, name="upwell-relay", daemon=True)
+                self._thread.start()
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 

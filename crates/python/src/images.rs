@@ -70,6 +70,7 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
             "carried_sockets" => options.carried_sockets = value.extract()?,
             "holds_children" => options.holds_children = value.extract()?,
             "carries_children" => options.carries_children = value.extract()?,
+            "is_last_resort" => options.is_last_resort = value.extract()?,
             "carries_sockets" => options.carries_sockets = value.extract()?,
             "frames" => {
                 let tops = value.py().import("sys")?.call_method0("_current_frames")?;

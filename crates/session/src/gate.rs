@@ -74,6 +74,7 @@ pub(crate) struct Gate {
     has_chain: bool,
     is_in_reserve: bool,
     reserves_next: bool,
+    is_abandoned: bool,
     /// Each that the chain holds, unless it is behind.
     holds: Option<BTreeSet<ObjectId>>,
     /// Otherwise those are what it was to hold after a cut that was given up.
@@ -249,7 +250,7 @@ impl Gate {
 impl<I: RecordedInputs> Session<I> {
     /// From the next output on, each waits for a cut.
     pub fn arm_gate(&mut self) {
-        if self.gate.position == Position::Open {
+        if self.gate.position == Position::Open && !self.gate.is_abandoned {
             self.gate.position = Position::Ajar;
         }
     }
@@ -258,6 +259,12 @@ impl<I: RecordedInputs> Session<I> {
     pub fn open_gate(&mut self) {
         self.sort_outputs();
         self.gate.open(Position::Open);
+    }
+
+    /// The same for good. A cut that is under way is never sent.
+    pub fn abandon_gate(&mut self) {
+        (self.gate.sealed, self.gate.is_abandoned) = (None, true);
+        self.open_gate();
     }
 
     /// A task is about to end, and its chain with it. The node need hear no more of that, unless an output is held.
@@ -383,7 +390,7 @@ impl<I: RecordedInputs> Session<I> {
 
     /// Whether the process is known to have nothing left to replay. Its node has the last word.
     pub fn may_cut(&self) -> bool {
-        !self.work.has_finished_steps() && self.has_identities()
+        !self.gate.is_abandoned && !self.work.has_finished_steps() && self.has_identities()
     }
 
     pub(crate) fn has_identities(&self) -> bool {
@@ -418,6 +425,9 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     pub fn send_cut(&mut self, seal: Seal, state: Value, is_base: bool, blobs: Vec<Staged>) {
+        if self.gate.is_abandoned {
+            return;
+        }
         self.sort_outputs();
         let Seal { begun, is_reserve, is_optional, mut holds, mut has_all_holds } = seal;
         let gate = &mut self.gate;

@@ -2,11 +2,13 @@
 
 use std::ffi::c_int;
 use std::hint::black_box;
+use std::path::PathBuf;
 use std::{fs, io};
 
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
 
+use crate::Options;
 use crate::sys::{address, address_mut, set_signal_mask, syscall};
 use crate::{Declined, arch};
 
@@ -193,7 +195,16 @@ fn can_wait_for(children: WaitId) -> bool {
     waitid(children, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
 }
 
-pub fn check_can_be_carried(with_children: bool) -> Result<(), Declined> {
+/// One that has been deleted stands as a folder in which nothing can be made either.
+pub fn working_folder() -> PathBuf {
+    std::env::current_dir().unwrap_or_else(|_| "/proc/sys/fs".into())
+}
+
+pub fn check_can_be_carried(options: &Options, with_children: bool) -> Result<(), Declined> {
+    if options.is_last_resort {
+        return Ok(());
+    }
+    std::env::current_dir().map_err(|_| Declined::Holds("a deleted working folder".into()))?;
     if !with_children && has_children() {
         return Err(Declined::Holds("a child process".into()));
     }

@@ -51,6 +51,11 @@ impl<'a> Gate<'a> {
         self.0.author.exchange.open().map(|mut state| state.session.open_gate())
     }
 
+    /// For a process that is ending, and whose interpreter may never finish a cut that is under way.
+    pub fn abandon(self) -> Result<(), Error> {
+        self.0.author.exchange.open().map(|mut state| state.session.abandon_gate())
+    }
+
     /// As [`Gate::settle`], and it does not give way to other threads unless it must.
     pub(crate) fn await_release(self, host: &impl Host) -> Result<(), Error> {
         let is_settled = self.0.author.exchange.open()?.session.is_met(session::Want::Release);

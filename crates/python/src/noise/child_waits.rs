@@ -3,8 +3,8 @@
 //! These take the places of the C library's functions from the start, since a thread may be waiting in one at a cut.
 
 use std::ffi::c_int;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{io, mem, ptr};
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
+use std::{io, iter, mem, ptr};
 
 use libc::{id_t, idtype_t, pid_t, rusage, siginfo_t};
 use upwell_snapshot::ids;
@@ -12,6 +12,21 @@ use upwell_snapshot::ids;
 /// The real ones. The engine's own imports would hide the calls from the net.
 pub static WAIT4: AtomicUsize = AtomicUsize::new(0);
 pub static WAITID: AtomicUsize = AtomicUsize::new(0);
+
+/// The children that the last cut has left out. A restored process is told that they have been killed, since Python
+/// takes one that is missing for a success. A wait may be made in a signal's handler, so this has no lock.
+static LEFT: [AtomicI32; MAX_LEFT] = [const { AtomicI32::new(0) }; MAX_LEFT];
+const MAX_LEFT: usize = 4096;
+
+pub fn note_left(children: &[pid_t]) {
+    LEFT.iter()
+        .zip(children.iter().chain(iter::repeat(&0)))
+        .for_each(|(place, id)| place.store(ids::known(*id), Relaxed));
+}
+
+fn take_left(id: pid_t) -> bool {
+    id > 0 && LEFT.iter().find(|place| place.load(Relaxed) == id).is_some_and(|place| place.swap(0, Relaxed) == id)
+}
 
 /// It waits again if the process was restored in the middle of it.
 fn by_present_id(known: pid_t, wait: impl Fn(pid_t) -> c_int) -> c_int {
@@ -30,7 +45,12 @@ pub unsafe extern "C-unwind" fn wait4(id: pid_t, status: *mut c_int, options: c_
     match by_present_id(id, |id| unsafe {
         mem::transmute::<usize, Real>(WAIT4.load(Relaxed))(id, status, options, usage)
     }) {
-        1.. if id > 0 => id,
+        1.. if id > 0 => (take_left(id), id).1,
+        -1 if io::Error::last_os_error().raw_os_error() == Some(libc::ECHILD) && take_left(id) => {
+            // SAFETY: the caller has given it to be written to.
+            unsafe { status.as_mut() }.into_iter().for_each(|status| *status = libc::SIGKILL);
+            id
+        }
         ended => ids::known(ended),
     }
 }

@@ -163,6 +163,12 @@ impl Noise {
     }
 
     #[staticmethod]
+    #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+    fn note_left_children(children: Vec<i32>) {
+        child_waits::note_left(&children);
+    }
+
+    #[staticmethod]
     fn has_served() -> bool {
         servers::HAS_SERVED.load(Relaxed)
     }

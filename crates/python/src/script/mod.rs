@@ -338,6 +338,7 @@ impl Ending {
     fn report(&self, host: &impl Host, status: u8) -> ! {
         let worker = Worker(&self.client);
         Performer(&self.client).act_for(Some(self.step));
+        _ = upwell_client::Gate(&self.client).abandon();
         let finish = || {
             let [out, err] = self.spooler.get().join()?;
             let buffers = [vec![status], out.read_from(self.offsets[0]).ok()?, err.read_from(self.offsets[1]).ok()?];

@@ -67,6 +67,8 @@ pub struct Options<'a> {
     pub carried_sockets: Vec<u64>,
     /// Whether its descendants come back with it, rather than are declined.
     pub carries_children: bool,
+    /// Whether it does without its POSIX timers, a deleted working folder, and any children that are not carried.
+    pub is_last_resort: bool,
     /// Whether they then stay stopped until its main thread calls [`release_children`](crate::release_children).
     pub holds_children: bool,
 }
@@ -151,7 +153,7 @@ enum Forked {
 /// `own` are the descriptors of the image, of the writer's report, and of the other end of that.
 fn fork_alone(options: &Options, own: [RawFd; 3]) -> Result<Forked, Declined> {
     let mut descriptors = Inventory::take(options, &own, None)?;
-    process::check_can_be_carried(options.carries_children)?;
+    process::check_can_be_carried(options, options.carries_children)?;
     let mappings = maps::own()?;
     let mut shared = PrivatelyShared::find(&mappings, options)?;
     let mut listing = vec![0; (mappings.len() + 64) * MAPS_BYTES_PER_LINE];
@@ -181,7 +183,7 @@ fn fork_alone(options: &Options, own: [RawFd; 3]) -> Result<Forked, Declined> {
 
 /// Nothing can be listed until the members are stopped, so all is done during the pause, in the arena.
 fn fork_tree(options: &Options, own: [RawFd; 3]) -> Result<Forked, Declined> {
-    process::check_can_be_carried(true)?;
+    process::check_can_be_carried(options, true)?;
     let mut loan = Loan::begin()?;
     let others = Stopped::all(&options.leave_threads, &maps::vdso(&maps::own()?))?;
     let fork = |moment: &Moment| -> Result<_, Declined> {

@@ -101,7 +101,6 @@ impl<'a> Job<'a> {
         if !self.shared.are_those_of(&regions) {
             return Err(Declined::Failed("shared memory was mapped just as the process paused".into()));
         }
-        std::env::current_dir().map_err(|_| Declined::Holds("a deleted working folder".into()))?;
 
         // SAFETY: in this process nothing else uses it.
         let out = ManuallyDrop::new(unsafe { File::from_raw_fd(self.out) });

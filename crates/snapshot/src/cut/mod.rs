@@ -247,8 +247,8 @@ impl State {
             Ok(tree) => tree,
             Err(declined) => return self.outcome = Err(declined),
         };
-        let inventory =
-            process::check_can_be_carried(tree.is_some()).and_then(|()| Inventory::take(options, &[], tree.as_ref()));
+        let inventory = process::check_can_be_carried(options, tree.is_some())
+            .and_then(|()| Inventory::take(options, &[], tree.as_ref()));
         let inventory = match inventory.and_then(|mut it| Ok(it.refresh().map(|()| it)?)) {
             Ok(inventory) => inventory,
             Err(declined) => return self.outcome = Err(declined),

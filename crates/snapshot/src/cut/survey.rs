@@ -62,7 +62,6 @@ impl Surveyor {
         tree.members.iter().try_for_each(|member| items.push(&Item::Member(member.clone())))?;
         let (descriptors, paths) = inventory.describe(&inventory.numbers(), &mut catalog)?;
         let requirements = self.requirements.renewed(has_threads || !tree.members.is_empty(), paths);
-        let requirements = requirements.map_err(|_| Declined::Holds("a deleted working folder".into()))?;
 
         let (found, opened): (Vec<_>, Vec<_>) = catalog.into_files().into_iter().unzip();
         let files = self.give_slots(found);

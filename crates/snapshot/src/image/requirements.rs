@@ -26,16 +26,22 @@ pub struct Requirements {
 impl Requirements {
     pub(crate) fn here(has_threads: bool, files: Vec<NeededFile>, paths: Vec<PathBuf>) -> io::Result<Self> {
         let register_layout = arch::register_layout(has_threads);
-        let (instruction_sets, directory) = (instruction_sets()?, std::env::current_dir()?);
+        let (instruction_sets, directory) = (instruction_sets()?, crate::process::working_folder());
         Ok(Requirements { instruction_sets, register_layout, has_threads, files, paths, directory })
     }
 
     /// For the same process at a later cut.
-    pub(crate) fn renewed(&self, has_threads: bool, paths: Vec<PathBuf>) -> io::Result<Self> {
+    pub(crate) fn renewed(&self, has_threads: bool, paths: Vec<PathBuf>) -> Self {
         // Asking the processor is slow in a virtual machine.
         let is_same = has_threads == self.has_threads;
         let register_layout = if is_same { self.register_layout.clone() } else { arch::register_layout(has_threads) };
-        Ok(Requirements { register_layout, has_threads, paths, directory: std::env::current_dir()?, ..self.clone() })
+        Requirements {
+            register_layout,
+            has_threads,
+            paths,
+            directory: crate::process::working_folder(),
+            ..self.clone()
+        }
     }
 
     pub(crate) fn with_files(self, files: Vec<NeededFile>) -> Self {

@@ -86,7 +86,7 @@ def _check_sockets(socket: Any) -> None:
             if is_talking:  # How much of its own alarm an event loop reads before it stops is a matter of timing.
                 _received = _received or hashlib.sha1()
                 _received.update(data)
-        elif here.strand and is_talking and not (actor and actor.may_have_cuts() and not process.is_script):
+        elif here.strand and is_talking and not (actor and actor.may_have_cuts()):
             here.strand.turns.warn_of_conversation("a socket")
 
     def watch(cls: Any) -> None:

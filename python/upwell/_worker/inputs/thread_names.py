@@ -58,7 +58,7 @@ def _record_prefix(module: Any) -> None:
 def _record_name_in_pool() -> None:
     """A task is told the truth, since it may keep things under that name, and has cuts in case its replay differs.
 
-    A script has none, nor had the first release. There a piece of work is told of the thread that it first had.
+    In a script, and in the first release, a piece of work is told of the thread that it first had.
     """
     real: Any = vars(threading.Thread)["name"]
 

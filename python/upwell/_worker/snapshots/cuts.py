@@ -32,6 +32,7 @@ from upwell._worker.inputs import locations, made, maps, outside
 from upwell._worker.leftovers import Forks
 from upwell._worker.snapshots import headers, memory, references, restoring, sealing, signals, substitutes
 from upwell._worker.snapshots.held_files import HeldFiles
+from upwell._worker.snapshots.obstacles import Obstacles
 from upwell._worker.snapshots.own_process import tell_multiprocessing
 from upwell._worker.snapshots.servers import Servers
 from upwell._worker.snapshots.writing import CHAIN_TAG, Declined, Header
@@ -96,12 +97,12 @@ class Cuts:
         """How many there had been when no thread was last found in the middle of one."""
         self._followed = 0
         """How many there had been when a cut last found one there."""
-        self._is_needed = self._is_reserve = self._is_partial = False
+        self._is_needed = self._is_reserve = False
         self._is_optional = True
-        self._leaves_obstacles = False
-        """What no image holds has not gone in a moment. A cut without that is kept in reserve."""
+        self._obstacles = Obstacles()
         self.is_refused = False
         """The last that was tried."""
+        process.end_cuts = self.end_script
         maps.has_cuts = self.cover_outputs
 
     def begin(self, *, is_needed: bool = False, is_precaution: bool = False) -> None:
@@ -120,7 +121,7 @@ class Cuts:
             self.gate.arm()
 
     def cover_outputs(self) -> bool:
-        return self._attachment is not None and not self.is_refused
+        return self._attachment is not None and not self.is_refused and not process.is_script
 
     def can_be_had(self) -> bool:
         """It takes one to find out."""
@@ -137,6 +138,8 @@ class Cuts:
 
     def begin_for_changes(self) -> bool | None:
         """Ahead of a change to a file that no tape has. Returns whether a cut may go ahead of that."""
+        if process.is_script:
+            return False
         if not (self.task and self.task.max_retries == 0):
             self.begin(is_needed=True, is_precaution=True)
         return self._attachment is not None if self.task or hasattr(process.actor, "settings") else None
@@ -147,7 +150,7 @@ class Cuts:
                 self.gate.cover(waits)
 
     def _is_allowed(self) -> bool:
-        if process.is_script or self._obstacle():
+        if self._obstacle() or (process.script and not process.script.may_have_cuts()):
             return False
         if process.actor:
             return process.actor.may_have_cuts()
@@ -162,6 +165,11 @@ class Cuts:
                 self._attachment, self._links = None, 0
                 self._cutter.end()
         self.task, self._is_needed, self._is_optional = None, False, True
+
+    def end_script(self) -> None:
+        """The thread that takes them ends with the interpreter."""
+        self.end_task()
+        self.gate.open()
 
     @contextlib.contextmanager
     def spare_cutter(self) -> Iterator[Cutter | None]:
@@ -213,8 +221,8 @@ class Cuts:
                     failures, delay_s, lasting = 0, 0.0, ""
                 elif failures <= _retries_after(refusal) and str(refusal) != lasting:
                     time.sleep(_LEAST_REST_S * failures)
-                elif isinstance(refusal, _native.SnapshotDeclined) and not self._leaves_obstacles:
-                    failures, self._leaves_obstacles = 0, True
+                elif isinstance(refusal, _native.SnapshotDeclined) and not self._obstacles.are_lasting:
+                    failures, self._obstacles.are_lasting = 0, True
                 else:
                     cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
                     delay_s = min(cost_s / _FAILING_SHARE, _MAX_REST_S)
@@ -275,6 +283,9 @@ class Cuts:
             self.gate.wish_for_cut()
 
     def _prefers_replay(self, changes: int) -> bool:
+        if process.is_script:
+            self._followed = changes
+            return True  # A cut lacks the last of what it has printed.
         if self.task and (_has_secrets() or (_recording.step_with_unrecorded == self.task.id and not self._is_needed)):
             self._followed = changes
             return True  # It has been promised that its next attempt reads afresh.
@@ -345,7 +356,9 @@ class Cuts:
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
         self._held.secure()
         self._is_reserve = (
-            (self._is_reserve and not CoveredChanges.has_any()) or self._is_partial or self._held.prefers_replay()
+            (self._is_reserve and not CoveredChanges.has_any())
+            or bool(self._obstacles.left_out)
+            or self._held.prefers_replay()
         )
         made.sync(made.unsynced())  # No replay will make them again.
         header, self._links = (
@@ -364,6 +377,7 @@ class Cuts:
     def _stop_and(self, capture: Callable[..., Any], args: tuple[Any, ...], changes: int) -> Any:
         """Returns what `capture` does, or None in a restored process."""
         hooks = [it for it in process.snapshot_hooks if it not in self._at_rest and not hasattr(it, "needs_rest")]
+        hooks = [getattr(it, "for_cuts", it) for it in hooks]
         before = os.getpid(), time.process_time_ns(), time.thread_time_ns(), signals.save_timers()
         options = headers.exclusions([descriptor for hook in hooks for descriptor in hook.before_snapshot()])
         options |= self._held.options()
@@ -379,19 +393,12 @@ class Cuts:
         return self._come_back(outcome, hooks, *before) if isinstance(outcome, Resumed) else outcome
 
     def _capture_what_can_be(self, capture: Callable[..., Any], options: dict[str, Any], changes: int) -> Any:
-        self._is_partial = False
+        self._obstacles.left_out.clear()
         while True:
             try:
                 return capture(gated=(self.gate, self.gate.changes if self._is_reserve else changes), **options)
             except _native.SnapshotDeclined as refusal:
-                number, target = getattr(refusal, "descriptor", None) or (-1, "")
-                if target.startswith("socket:") and not options.get("carries_sockets"):
-                    options["carries_sockets"] = True
-                elif target.endswith(" (deleted)") and _carry_removed(number, options):
-                    pass
-                elif self._leaves_obstacles and _leave_out(refusal, options):
-                    self._is_partial = True
-                else:
+                if not self._obstacles.get_past(refusal, options):
                     raise
                 self.gate.give_up()
                 self._is_reserve = True
@@ -419,6 +426,7 @@ class Cuts:
             restoring.settle_in(note, hooks)
             self._held.come_back()
             signals.restore_timers(timers)
+            self._obstacles.warn()
             self._header = None
             self._requirements = self._cutter.requirements or b""
             _native.release_restored_threads()
@@ -445,26 +453,6 @@ def _retries_after(refusal: Exception) -> int:
     if ChildChanges.has_any() and "a child process has " in str(refusal):
         return _RETRIES  # One that waits in a change keeps what it has.
     return _PASSING_RETRIES if getattr(refusal, "is_passing", False) else _RETRIES
-
-
-def _carry_removed(descriptor: int, options: dict[str, Any]) -> bool:
-    """Like the next, it returns whether that has changed the options."""
-    return _add(options, "removed_files", os.fstat(descriptor).st_ino)
-
-
-def _leave_out(refusal: _native.SnapshotDeclined, options: dict[str, Any]) -> bool:
-    """A restored process gets an error if it uses the thing."""
-    if refusal.mapping:
-        return _add(options, "leave_mappings", refusal.mapping)
-    number, target = getattr(refusal, "descriptor", None) or (-1, "")
-    is_own = any((it.number, it.path) == (number, target) for it in _native.open_descriptors())  # Or else a child's.
-    return is_own and _add(options, "leave_fds", number)
-
-
-def _add(options: dict[str, Any], name: str, thing: object) -> bool:
-    before = options.get(name, [])
-    options[name] = [*before, thing]
-    return thing not in before
 
 
 def _name_thread() -> None:
