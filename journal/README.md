@@ -26,7 +26,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Membership.** [Councils of voters](councils.md) · [old disks](old-disks.md) · [failure detection](failure-detection.md) · [sick machines](sick-machines.md) · [where copies go](copysets.md) ·
 [broken links](broken-links.md) · [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
 
-**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
+**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [locks that outlive their holder](reserved-locks.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [recomputing without a storm](recovery-lane.md)
@@ -153,12 +153,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F480](bugs/F480-native-change-ahead-of-the-log.md): native code changed the outside ahead of the log.
 - [F570](bugs/F570-replay-wrote-to-anothers-file.md): a replay wrote to another machine's own file.
 - [F865](bugs/F865-commands-appended-twice.md): a task that appended by commands added rows twice.
+- [F910](bugs/F910-open-file-lost-its-name.md): a cut named a file that its own next change took away.
 - [F571](bugs/F571-images-copied-a-shared-log.md): each image had a copy of a log that others shared.
 - [F572](bugs/F572-bind-mounts-look-alike.md): a job's files were not put back on another bind mount of the same file system.
 - [F600](bugs/F600-own-folder-and-a-shared-file.md): a task with a folder on a lost disk adds an episode twice.
 - [F690](bugs/F690-rebuilt-files-differ.md): a job's files were not as it had left them, on its next machine.
 - [F691](bugs/F691-back-on-an-old-disk.md): a job took its own stale files for another's.
-- [F800](bugs/F800-native-update-is-made-twice.md): a model that native code updates gets a round twice. **Still open, in whole or in part.**
+- [F800](bugs/F800-native-update-is-made-twice.md): a model that native code updates gets a round twice.
 - [F801](bugs/F801-own-folder-prevents-snapshots.md): RocksDB on its machine's own disk keeps a job from snapshots. **Still open, in whole or in part.**
 - [F941](bugs/F941-own-large-map.md): a plain actor adds twice to a large map that it has made. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.

@@ -48,3 +48,5 @@ But an actor with DuckDB, whose file another process had added a row to, replied
 Without the copy the actor is ended, and both earlier rows stay. To hide the names too would still lose, in silence, whatever the replay wrote past the point of the death. So it was not kept.
 
 **The later fix.** [A cut goes ahead of unlocking or closing the file](../covered-changes.md), which ends the last two cases. The first is left: `waiter_takes_a_dead_actors_lock.py`.
+
+**Workers now [wait for a dead holder](../reserved-locks.md)** (`task_waits_for_a_dead_holders_lock.py`, `jobs_take_turns_at_a_lock_through_kills.py`). What is left is a process that is no worker.

@@ -531,6 +531,14 @@ class CoveredChanges:
         """Ahead of listing the files. The process's token, and the descriptor that is giving up its locks, or -1."""
 
     @staticmethod
+    def doomed() -> list[str]:
+        """The paths whose files a system call is about to remove or replace."""
+
+    @staticmethod
+    def admit_changes() -> bool:
+        """The other threads change no file from `begin_cut` until this. Returns False if one could not wait."""
+
+    @staticmethod
     def end_cut() -> None:
         """Until then no thread of a restored process changes a file or a lock."""
 

@@ -351,7 +351,7 @@ impl Session {
         Ok(())
     }
 
-    fn ask(&self, host: &impl Host, op: Op) -> Result<Option<Answer>, Error> {
+    pub(crate) fn ask(&self, host: &impl Host, op: Op) -> Result<Option<Answer>, Error> {
         let mut state = self.author.exchange.open()?;
         let step = state.session.within(self.author.contexts.get());
         let question = Question::new(state.now(), &mut state.session, step, op);

@@ -38,7 +38,15 @@ pub trait Observer: Sync {
         true
     }
 
-    fn after(&self, call: &Syscall, result: i64);
+    /// Returns the result that the program is given.
+    fn after(&self, call: &Syscall, result: i64) -> i64;
+
+    /// Whether `before_wait` is to be called for this call, in which its thread may stand still. It has little stack.
+    fn minds_wait(&self, _call: &Syscall) -> bool {
+        false
+    }
+
+    fn before_wait(&self) {}
 }
 
 /// A process has one, for life.

@@ -81,6 +81,11 @@ pub enum Failure {
     OutOfDisk { node: NodeId, size_bytes: u64, free_mb: u64 },
 }
 
+impl Failure {
+    /// The reason with which a ping is turned away while its sender's hold on the actor does not count yet.
+    pub const MAY_BE_ENDING: &str = "it may be ending";
+}
+
 impl Value {
     pub fn inline(bytes: impl Into<Bytes>) -> Self {
         Value { body: Body::Inline(bytes.into()), refs: Vec::new(), is_error: false }

@@ -87,6 +87,10 @@ impl Lease {
         self.own_actor.get() == Some(&id)
     }
 
+    pub fn own_actor(&self) -> Option<ObjectId> {
+        self.own_actor.get().copied()
+    }
+
     pub fn become_actor(&self, actor: ObjectId) {
         self.own_actor.get_or_init(|| actor);
     }

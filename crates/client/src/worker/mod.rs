@@ -7,6 +7,7 @@ pub mod gate;
 pub mod last_words;
 mod long_steps;
 pub mod nudge;
+mod peers;
 pub mod performer;
 pub mod pool;
 mod vigil;

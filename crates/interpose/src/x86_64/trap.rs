@@ -100,6 +100,10 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
             .flatten()
             .map_or(Outcome::Escape, |stub| Outcome::Stub(stub, 0));
     }
+    let may_rest = !call.is_claimed && !thread.is_in_handler.get() && table::may_rest(call);
+    if let Some(observer) = OBSERVER.get().filter(|observer| may_rest && observer.minds_wait(call)) {
+        side_stack::run(context, || observer.before_wait());
+    }
     if thread.is_foreign.get() && !call.is_claimed && table::may_rest(call) {
         threads::handle_rest(thread, stack);
         duties |= WAKE;
@@ -126,10 +130,7 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
             return Err(result);
         }
         let listener = observer.filter(|observer| observer.wants_result(call));
-        let answer = |result| {
-            listener.inspect(|observer| observer.after(call, result));
-            Err(result)
-        };
+        let answer = |result| Err(listener.map_or(result, |observer| observer.after(call, result)));
         let before_repeatable = || {
             if !call.is_claimed && observed == Verdict::Unknown {
                 report::count_one();
@@ -219,9 +220,10 @@ fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) 
     if frame.duties & WAKE != 0 && frame.result != -libc::EINTR as i64 {
         threads::handle_wake(Thread::current(), std::ptr::from_mut(frame).addr());
     }
-    if let Some(observer) = OBSERVER.get().filter(|_| frame.duties & OBSERVE != 0)
-        && side_stack::run(context, || observer.after(&call, frame.result)).is_none()
-    {
-        report::note(&call);
+    if let Some(observer) = OBSERVER.get().filter(|_| frame.duties & OBSERVE != 0) {
+        match side_stack::run(context, || observer.after(&call, frame.result)) {
+            Some(result) => frame.result = result,
+            None => report::note(&call),
+        }
     }
 }

@@ -194,9 +194,9 @@ pub fn request_of(call: &Syscall) -> Request {
     (call.number, numbers)
 }
 
-/// For a call on a lock.
-pub fn unlocks_all(call: &Syscall) -> bool {
-    match request_of(call) {
+/// For a request of a lock.
+pub fn unlocks_all(request: Request) -> bool {
+    match request {
         (SYS_flock, [operation, ..]) => operation as c_int & LOCK_UN != 0,
         (_, [kind, start, length]) => (kind as c_int, start, length) == (F_UNLCK, 0, 0),
     }

@@ -19,7 +19,7 @@ use super::calls::{self, ByDescriptor, ByPath};
 use super::cutting::{self, Outcome};
 use super::repeats::{self, Manner};
 use super::tape::Tape;
-use super::{deferred, held, native, opened, sessions, untaped};
+use super::{barrier, deferred, held, native, opened, reservations, sessions, untaped};
 
 enum Change {
     /// It does the same if it is made twice.
@@ -60,8 +60,11 @@ impl Change {
         let is_release = match calls::by_descriptor(call) {
             ByDescriptor::Write | ByDescriptor::Change => false,
             ByDescriptor::Close if untaped::take_author(descriptor) => return Some(Change::Release(descriptor)),
+            ByDescriptor::Close | ByDescriptor::Lock { .. } if reservations::is_last_release(descriptor) => {
+                return Some(Change::Release(descriptor));
+            }
             ByDescriptor::Close if held::has_changes() => true,
-            ByDescriptor::Lock { .. } if held::has_changes() && calls::unlocks_all(call) => true,
+            ByDescriptor::Lock { .. } if held::has_changes() && calls::unlocks_all(calls::request_of(call)) => true,
             _ => return None,
         };
         if upwell_interpose::is_accounted_for(descriptor) && !crate::claims::is_claimed(call) {
@@ -94,13 +97,20 @@ impl Change {
             Outcome::Superseded => released.is_none(),
             Outcome::Taken => false,
         };
-        let make =
-            move || is_restored.then(|| self.settle(call, sign)).flatten().unwrap_or_else(|| calls::perform(call));
+        let make = move || self.make(call, sign, restores);
         Some(move || match self {
             _ if is_superseded => sessions::FAILED,
             Change::Placed(descriptor) | Change::Append(descriptor) => held::change(*descriptor, make),
             Change::Release(_) | Change::Naming(_) => make(),
         })
+    }
+
+    /// The `sign` and the count of `restores` are from ahead of any cut that may have found the thread in this call.
+    fn make(&self, call: &Syscall, sign: Option<u64>, restores: u64) -> i64 {
+        (held::restores() != restores)
+            .then(|| self.settle(call, sign))
+            .flatten()
+            .unwrap_or_else(|| calls::perform(call))
     }
 
     /// For a replay that would come to it again. A restore puts a claimed file back, and a log has a count of its own.
@@ -150,6 +160,24 @@ pub fn cover_past() {
     }
 }
 
+/// For a descriptor that the caller will close itself.
+pub fn cover_closing(call: &Syscall) {
+    if let Some(Change::Release(descriptor)) =
+        Change::of(call).filter(|_| cutting::is_possible() && !cutting::is_unrecorded())
+    {
+        cover_release(Some(descriptor));
+    }
+}
+
+/// For a lock that the last cut counts on. It has been given up, or is about to be by this descriptor.
+pub fn cover_release(descriptor: Option<RawFd>) {
+    let _covering = held::Covering::begin();
+    cutting::without_interpreter(|| {
+        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        held::take_cut(descriptor);
+    });
+}
+
 /// For a call that no stand-in and no tape has. The result, unless it is to be made as any other is.
 pub fn handle(call: &Syscall) -> Option<i64> {
     let change = Change::of(call).filter(|_| !upwell_interpose::is_in_handler() && !cutting::is_unrecorded())?;
@@ -169,8 +197,28 @@ pub fn handle(call: &Syscall) -> Option<i64> {
         let make = change.cover(call)?;
         upwell_interpose::note(call);
         (call.number == SYS_close).then(|| upwell_interpose::mark_as_closed(call.arguments[0] as RawFd));
-        Some(make())
+        Some(barrier::pass(make))
     })
+}
+
+/// For a change that needs no cut, since a stand-in has it or it may be made twice. Another thread may be taking one.
+pub fn make_behind_barrier(call: &Syscall) -> Option<i64> {
+    (barrier::is_in_use() && !upwell_interpose::is_in_handler()).then_some(())?;
+    let is_write = matches!(calls::by_descriptor(call), ByDescriptor::Write | ByDescriptor::Change);
+    let is_afresh = match calls::by_path(call) {
+        Some((ByPath::Open { flags }, [name])) if flags & (O_TRUNC | O_EXCL) == O_TRUNC && call.is_claimed => {
+            name.absolute(call).is_some_and(|path| native::is_for_tape(&path) && (path.is_file() || !path.exists()))
+        }
+        Some(_) => false,
+        None => is_write.then(|| upwell_interpose::is_rewritten(call.arguments[0] as RawFd))?,
+    };
+    if is_afresh {
+        (!call.is_claimed).then(|| crate::noise::output_gate::hold(call, upwell_interpose::Output::Repeatable));
+        return Some(barrier::pass(|| calls::perform(call)));
+    }
+    let (restores, change) = (held::restores(), call.is_claimed.then(|| Change::of(call))??);
+    let sign = change.sign();
+    Some(barrier::pass(|| change.make(call, sign, restores)))
 }
 
 /// For a batch of deferred appends. `write` is given what makes it, whether or not that could have a cut.
@@ -182,7 +230,7 @@ pub fn append(call: &Syscall, write: impl FnOnce(&dyn Fn() -> i64)) {
 fn with_cover<T>(call: &Syscall, change: &Change, act: impl FnOnce(&dyn Fn() -> i64) -> T) -> T {
     let (_covering, _turn) = (held::Covering::begin(), TURN.lock().unwrap_or_else(PoisonError::into_inner));
     match change.cover(call) {
-        Some(make) => act(&make),
+        Some(make) => barrier::pass(|| act(&make)),
         None => act(&|| (upwell_interpose::note(call), calls::perform(call)).1),
     }
 }

@@ -122,7 +122,8 @@ fn is_interpreter_free() -> bool {
     }
     // Ticks are counted, so that a pause of the whole process uses up nothing.
     let ticks = patience().div_duration_f32(TICK) as usize;
-    let is_reached = (0..ticks).any(|_| (thread::sleep(TICK), !AWAITS_INTERPRETER.load(SeqCst)).1);
+    let mut watch = super::lending::watch();
+    let is_reached = (0..ticks).any(|_| (thread::sleep(TICK), watch(), !AWAITS_INTERPRETER.load(SeqCst)).2);
     TIMEOUTS.fetch_add((!is_reached).into(), SeqCst);
     is_reached
 }

@@ -4,6 +4,7 @@
 //! *mark* on its file, which says that this process made it.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
@@ -16,7 +17,8 @@ use upwell_client::{Clock, Site};
 use upwell_files::entries::Stamp;
 
 use super::cutting::{self, Outcome};
-use super::{mutexes, opened, untaped};
+use super::lending::Borrower;
+use super::{barrier, mutexes, opened, untaped};
 
 const MARK: &str = "user.upwell.covered";
 /// A file is dated as a write begins. This allows for a busy processor.
@@ -39,6 +41,7 @@ static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
 /// The inodes of the files with covered changes, but for logs, until they are unlocked or closed.
 static CHANGED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 static COVERING: Mutex<BTreeSet<libc::pthread_t>> = Mutex::new(BTreeSet::new());
+static DOOMED: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
@@ -50,20 +53,40 @@ pub fn this_process() -> u64 {
 }
 
 /// While it lasts, its thread is in a change that a restored process would settle by itself.
-pub struct Covering(libc::pthread_t);
+pub struct Covering {
+    thread: libc::pthread_t,
+    _borrower: Borrower,
+}
 
 impl Covering {
     pub fn begin() -> Self {
         // SAFETY: it only reads the thread's pointer.
         let thread = unsafe { libc::pthread_self() };
         lock(&COVERING).insert(thread);
-        Covering(thread)
+        Covering { thread, _borrower: Borrower::begin() }
     }
 }
 
 impl Drop for Covering {
     fn drop(&mut self) {
-        lock(&COVERING).remove(&self.0);
+        lock(&COVERING).remove(&self.thread);
+    }
+}
+
+/// While it lasts, the file at this path may lose its name at any moment. A cut that finds it open takes it along.
+pub struct Doomed(PathBuf);
+
+impl Doomed {
+    pub fn begin(path: PathBuf) -> Self {
+        lock(&DOOMED).push(path.clone());
+        Doomed(path)
+    }
+}
+
+impl Drop for Doomed {
+    fn drop(&mut self) {
+        let mut doomed = lock(&DOOMED);
+        doomed.iter().position(|path| *path == self.0).map(|place| doomed.swap_remove(place));
     }
 }
 
@@ -142,6 +165,8 @@ pub fn was_covered() -> bool {
 
 pub fn end_task() {
     HAS_CHANGES.store(false, SeqCst);
+    barrier::end_task();
+    super::lending::end_task();
 }
 
 pub fn note_changes() {
@@ -227,9 +252,17 @@ impl CoveredChanges {
 
     #[staticmethod]
     fn begin_cut() -> (u64, RawFd) {
+        barrier::close();
+        super::reservations::reserve_for_job();
         CUT_BY.store(this_process(), SeqCst);
         LISTINGS.fetch_add(1, SeqCst);
-        (*TOKEN, RELEASED.load(SeqCst))
+        (
+            *TOKEN,
+            Some(RELEASED.load(SeqCst))
+                .filter(|it| *it >= 0)
+                .or_else(super::reservations::being_released)
+                .unwrap_or(-1),
+        )
     }
 
     #[staticmethod]
@@ -239,6 +272,17 @@ impl CoveredChanges {
             RESTORES.fetch_add(1, SeqCst);
         }
         CUT_BY.store(0, SeqCst);
+        barrier::open();
+    }
+
+    #[staticmethod]
+    fn admit_changes() -> bool {
+        barrier::open()
+    }
+
+    #[staticmethod]
+    fn doomed() -> Vec<OsString> {
+        lock(&DOOMED).iter().map(OsString::from).collect()
     }
 
     #[staticmethod]

@@ -1,5 +1,6 @@
 //! The files that this worker's job has made, by Python or by native code: see the `files` crate.
 
+mod barrier;
 #[cfg(target_arch = "x86_64")]
 mod calls;
 mod child_changes;
@@ -12,6 +13,9 @@ pub mod cutting;
 mod deferred;
 mod displaced;
 mod held;
+mod lending;
+#[cfg(target_arch = "x86_64")]
+mod locks;
 pub mod mapped;
 mod mutexes;
 #[cfg(target_arch = "x86_64")]
@@ -25,7 +29,11 @@ pub mod protected;
 #[cfg(target_arch = "x86_64")]
 mod repeats;
 #[cfg(target_arch = "x86_64")]
+mod reservations;
+#[cfg(target_arch = "x86_64")]
 mod sessions;
+#[cfg(target_arch = "x86_64")]
+pub mod shared_mutexes;
 #[cfg(target_arch = "x86_64")]
 mod tape;
 #[cfg(target_arch = "x86_64")]
@@ -44,6 +52,13 @@ mod native {
 #[cfg(not(target_arch = "x86_64"))]
 mod repeats {
     pub fn handle_image() {}
+}
+#[cfg(not(target_arch = "x86_64"))]
+mod reservations {
+    pub use super::native::{end_task as reserve_for_job, end_task as reserve_for_step};
+    pub fn being_released() -> Option<i32> {
+        None
+    }
 }
 #[cfg(not(target_arch = "x86_64"))]
 mod untaped {
@@ -147,12 +162,14 @@ pub fn observe() {
 pub fn await_appends() {
     if !upwell_interpose::is_claimed() {
         deferred::await_all();
+        reservations::reserve_for_step();
     }
 }
 
 /// Ahead of an ordinary image. Unless that `is_awaited`, it may come to nothing after the job has gone on.
 pub fn handle_image(is_awaited: bool) {
     repeats::handle_image();
+    reservations::reserve_for_job();
     is_awaited.then(untaped::take_read);
 }
 

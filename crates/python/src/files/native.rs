@@ -20,7 +20,7 @@ use upwell_protocol::TaskId;
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::sessions::{self, FAILED, Past, Session, Step};
 use super::tape::{Tape, fill};
-use super::{displaced, held, opened};
+use super::{barrier, displaced, held, opened};
 
 /// The branch, and the site, of the entry which says that a step is unlogged.
 const UNLOGGED: u64 = 0x756e_6c6f_6767_6564;
@@ -75,6 +75,7 @@ fn with_step<T>(tape: Tape, act: impl FnOnce(&mut StepState) -> T) -> Option<T> 
 
 pub fn end_task() {
     super::untaped::end_task();
+    super::reservations::end_task();
     if HAS_STEPS.load(Relaxed) || IS_SUSPENDED.load(Relaxed) {
         [&HAS_STEPS, &IS_SUSPENDED].iter().for_each(|flag| flag.store(false, Relaxed));
         let mut state = state();
@@ -316,16 +317,15 @@ fn open(tape: Tape, call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
     if found.as_ref().is_some_and(|it| !it.is_file()) || (!is_writable && !has_room_for_reads(tape)) {
         return (note_unlogged_use(path), None).1;
     }
-    let (mut is_made, restores) = (was_there == Some(false) && found.is_some(), held::restores());
+    let (is_made, restores) = (was_there == Some(false) && found.is_some(), held::restores());
     let is_new = flags & libc::O_TRUNC != 0 || (flags & libc::O_CREAT != 0 && (found.is_none() || is_made));
     if is_new && !begin(tape, site, (call.number, [0; 3]), path, was_there.is_some()) {
         return Some(FAILED);
     }
-    is_made |= held::restores() != restores && found.is_none();
-    let call = if is_made { calls::without_exclusion(call) } else { *call };
-    let result = calls::perform(&call);
+    let is_made = || is_made || (held::restores() != restores && found.is_none());
+    let result = barrier::pass(|| calls::perform(&if is_made() { calls::without_exclusion(call) } else { *call }));
     let Some(metadata) = fs::metadata(format!("/proc/thread-self/fd/{result}")).ok().filter(|_| result >= 0) else {
-        tape.record(site, &done(&call, result));
+        tape.record(site, &done(call, result));
         return Some(result);
     };
     if is_new && tape.is_durable() {
@@ -387,14 +387,20 @@ fn change(tape: Tape, call: &Syscall, paths: &[PathBuf]) -> Option<i64> {
     if !begin(tape, site, (call.number, [0; 3]), source, was_there.is_some()) {
         return Some(FAILED);
     }
-    let was_there = was_there.or((held::restores() != restores).then_some(is_there));
-    let is_made = was_there == Some(true) && source.symlink_metadata().is_err();
-    let result = if is_made { 0 } else { calls::perform(call) };
+    let result = barrier::pass(|| {
+        let was_there = was_there.or((held::restores() != restores).then_some(is_there));
+        if was_there == Some(true) && source.symlink_metadata().is_err() { 0 } else { calls::perform(call) }
+    });
     if tape.is_durable() {
         _ = upwell_files::sync(paths, super::claim_thread);
     }
     tape.record(site, &done(call, result));
     Some(if tape.save() { result } else { FAILED })
+}
+
+/// That of the descriptor's session, or 0.
+pub fn token_of(descriptor: RawFd) -> u64 {
+    state().sessions.get(&descriptor).and_then(Option::as_ref).map_or(0, Session::token)
 }
 
 /// The result, unless the call is to be made as any other is.

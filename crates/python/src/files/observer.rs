@@ -4,45 +4,77 @@ use upwell_interpose::{Effect, Excuse, Observer, Syscall, Verdict, set_excuse};
 
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::notes::{self, Act};
-use super::{covered, deferred, displaced, held, mapped, native, opened, protected, untaped};
+use super::{
+    covered, deferred, displaced, held, lending, locks, mapped, native, opened, protected, reservations, untaped,
+};
 
 pub struct Files;
 
 impl Observer for Files {
     fn before(&self, call: &Syscall) -> Verdict {
-        let excuse = set_excuse(Excuse::None);
-        set_excuse(excuse);
-        let is_stand_ins = call.is_claimed || excuse != Excuse::None;
+        let is_stand_ins = is_stand_ins(call);
         if let Some(result) = (!call.is_claimed).then(|| deferred::go_ahead_of(call)).flatten() {
             return Verdict::Answer(result);
         }
-        let result = match calls::by_path(call) {
-            None => {
-                note_map(call);
-                let kind = calls::by_descriptor(call);
-                let needs_locks =
-                    matches!(kind, ByDescriptor::Write | ByDescriptor::Change | ByDescriptor::Lock { .. });
-                (needs_locks && !call.is_claimed).then(held::await_locks);
-                let is_write = kind == ByDescriptor::Write && !call.is_claimed;
-                let refusal = is_write.then(|| native::confirm_attempt(call.arguments[0] as i32)).flatten();
-                let result = refusal.or_else(|| native::handle_descriptor(call, is_stand_ins));
-                calls::source_of(call).filter(|_| result.is_none() && !is_stand_ins).map(untaped::handle_read);
-                result.or_else(|| handle_unlogged(call))
-            }
+        let by_path = calls::by_path(call);
+        let unnamed = by_path
+            .filter(|(kind, _)| matches!(kind, ByPath::Remove | ByPath::Move) && !upwell_interpose::is_in_handler());
+        let _doomed = unnamed.and_then(|(_, arguments)| arguments.last()?.absolute(call)).map(held::Doomed::begin);
+        (!is_stand_ins).then(|| untaped::handle_question(call));
+        let result = match by_path {
+            None => handle_descriptor(call, is_stand_ins),
             Some(_) if is_stand_ins => handle_unlogged(call),
             Some((_, arguments)) if arguments.iter().all(|it| is_machines(call, *it)) => None,
             Some((kind, arguments)) => handle_path(call, kind, arguments),
         };
-        result.map_or(Verdict::Unknown, Verdict::Answer)
+        result.or_else(|| covered::make_behind_barrier(call)).map_or(Verdict::Unknown, Verdict::Answer)
+    }
+
+    fn minds_wait(&self, call: &Syscall) -> bool {
+        lending::is_due(call)
+    }
+
+    fn before_wait(&self) {
+        lending::lend();
     }
 
     fn wants_result(&self, call: &Syscall) -> bool {
-        protected::makes_map(call)
+        protected::makes_map(call) || (locks::is_taking(call) && !upwell_interpose::is_in_handler())
     }
 
-    fn after(&self, call: &Syscall, result: i64) {
-        protected::note_map(call, result);
+    fn after(&self, call: &Syscall, result: i64) -> i64 {
+        if protected::makes_map(call) {
+            protected::note_map(call, result);
+            return result;
+        }
+        let session = || (!is_stand_ins(call)).then(|| native::token_of(call.arguments[0] as i32));
+        if result == 0 { locks::handle_taken(call, session()) } else { result }
     }
+}
+
+fn is_stand_ins(call: &Syscall) -> bool {
+    let excuse = set_excuse(Excuse::None);
+    set_excuse(excuse);
+    call.is_claimed || excuse != Excuse::None
+}
+
+fn handle_descriptor(call: &Syscall, is_stand_ins: bool) -> Option<i64> {
+    note_map(call);
+    let kind = calls::by_descriptor(call);
+    let needs_locks = matches!(kind, ByDescriptor::Write | ByDescriptor::Change | ByDescriptor::Lock { .. });
+    (needs_locks && !call.is_claimed).then(held::await_locks);
+    let is_write = kind == ByDescriptor::Write && !call.is_claimed;
+    let refusal = is_write.then(|| native::confirm_attempt(call.arguments[0] as i32)).flatten();
+    let released = locks::begin_release(call);
+    let is_logged = !released.is_empty() && native::token_of(call.arguments[0] as i32) != 0;
+    let result = refusal.or_else(|| native::handle_descriptor(call, is_stand_ins));
+    calls::source_of(call).filter(|_| result.is_none() && !is_stand_ins).map(untaped::handle_read);
+    if kind == ByDescriptor::Close && !released.is_empty() {
+        return Some(locks::close(call, &released, is_logged));
+    }
+    let result = result.or_else(|| handle_unlogged(call));
+    let give_up = || result.unwrap_or_else(|| (upwell_interpose::note(call), calls::perform(call)).1);
+    if released.is_empty() { result } else { Some(reservations::end_release(&released, give_up)) }
 }
 
 /// A writable one is saved as it is stored to, and the job's own is in its checkpoints.
@@ -99,6 +131,9 @@ fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Opt
         .or_else(|| match kind {
             ByPath::Open { flags } if !arguments[0].is_installed(&call) => {
                 untaped::open(&call, &arguments[0].absolute(&call)?, flags)
+            }
+            ByPath::Ask { .. } if !arguments[0].is_installed(&call) => {
+                untaped::handle_status(&arguments[0].absolute(&call)?)
             }
             _ => None,
         })

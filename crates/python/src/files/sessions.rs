@@ -21,7 +21,7 @@ use upwell_interpose::Syscall;
 use super::calls::{self, ByDescriptor};
 use super::opened::{borrow, link_to, stamp_at};
 use super::tape::{Tape, fill};
-use super::{cutting, held};
+use super::{barrier, cutting, held, locks, reservations};
 
 /// Has the file's stamp after a session's latest change, whose outcome is saved only with the next.
 const LAST_CHANGE: &str = "user.upwell.last_change";
@@ -71,8 +71,11 @@ pub fn place_of(path: &Path) -> Place {
         fs::metadata(path).map_or((0, 0), |it| (it.ino(), born(&it).unwrap_or(0)))
     };
     let folder = path.parent().unwrap_or(path);
-    let is_served = rustix::fs::statfs(folder).is_ok_and(|it| SERVED.contains(&it.f_type));
-    Place { file: identity(path), folder: identity(folder), boot: if is_served { 0 } else { boot() } }
+    Place { file: identity(path), folder: identity(folder), boot: if is_served(folder) { 0 } else { boot() } }
+}
+
+pub fn is_served(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|it| SERVED.contains(&it.f_type))
 }
 
 /// It is read once in each process, since an actor's call that reads a file unseen is given a checkpoint.
@@ -128,6 +131,10 @@ impl Session {
             return Past::Unlogged;
         }
         session.is_over = matches!(session.past.back(), Some(Entry::Done((libc::SYS_close, _), _)));
+        let has_locked =
+            session.past.iter().any(|it| matches!(it, Entry::Done((libc::SYS_flock | libc::SYS_fcntl, _), _)));
+        (has_locked && (session.is_over || session.locks().is_empty()))
+            .then(|| reservations::end_session(&session.path, token));
         let closes_on_exec = if flags & libc::O_CLOEXEC == 0 { MemfdFlags::empty() } else { MemfdFlags::CLOEXEC };
         let opened = match session.is_over {
             true if session.is_author() => {
@@ -161,21 +168,38 @@ impl Session {
     fn open_as_left(&self, first: Stamp) -> Option<OwnedFd> {
         let flags = OFlags::from_bits_retain(self.flags as u32) - OFlags::CREATE - OFlags::EXCL;
         let file = rustix::fs::open(&self.path, flags, Mode::empty()).ok()?;
-        let mut last = Some(first);
-        for entry in &self.past {
-            match entry {
-                Entry::Begun(_, stamp) => last = *stamp,
-                Entry::Done(request @ (libc::SYS_flock | libc::SYS_fcntl, _), Outcome { result: 0, .. }) => {
-                    while !calls::try_lock(*request, file.as_raw_fd()) {
-                        thread::sleep(LOCK_TICK);
-                    }
-                }
-                _ => {}
+        let locks = self.locks();
+        for request in &locks {
+            while !calls::try_lock(*request, file.as_raw_fd()) {
+                thread::sleep(LOCK_TICK);
             }
         }
         let (stamp, mut marked) = (stamp_at(file.as_raw_fd())?, [0; 8]);
         let is_marked = fgetxattr(&file, LAST_CHANGE, &mut marked).is_ok() && marked == self.mark_of(stamp);
-        (self.only_appends() || last == Some(stamp) || is_marked).then_some(file)
+        let is_as_expected = self.past.iter().rev().find_map(|entry| match entry {
+            Entry::Begun(_, before) => Some(*before == Some(stamp)),
+            // Its library had let others in.
+            Entry::Done((libc::SYS_flock | libc::SYS_fcntl, _), _) if locks.is_empty() => Some(true),
+            _ => None,
+        });
+        (self.only_appends() || is_as_expected.unwrap_or(first == stamp) || is_marked).then_some(())?;
+        for request in locks {
+            reservations::end_release(&locks::begin_unlocking(request, file.as_raw_fd()), || ());
+            (!locks::is_unlocking(request)).then(|| locks::note(request, file.as_raw_fd(), self.token));
+        }
+        reservations::reserve_for_step();
+        Some(file)
+    }
+
+    /// The requests that it had made since it last held none.
+    fn locks(&self) -> Vec<Request> {
+        let granted = self.past.iter().rev().filter_map(|entry| match entry {
+            Entry::Done(request @ (libc::SYS_flock | libc::SYS_fcntl, _), Outcome { result: 0, .. }) => Some(*request),
+            _ => None,
+        });
+        let mut locks = Vec::from_iter(granted.take_while(|request| !calls::unlocks_all(*request)));
+        locks.reverse();
+        locks
     }
 
     fn mark_of(&self, stamp: Stamp) -> [u8; 8] {
@@ -184,6 +208,10 @@ impl Session {
 
     pub fn descriptor(&self) -> RawFd {
         self.descriptor
+    }
+
+    pub fn token(&self) -> u64 {
+        self.token
     }
 
     pub fn is_writable(&self) -> bool {
@@ -299,9 +327,10 @@ impl Session {
                 if !self.tape.save() {
                     return Step::Answer(FAILED);
                 }
-                let is_made = held::restores() != restores && self.has_appended(call, stamp);
-                let make = || if is_made { calls::written_bytes(call) as i64 } else { calls::perform(call) };
-                let result = if cutting::has_begun() { held::change(self.descriptor, make) } else { make() };
+                let is_made = || held::restores() != restores && self.has_appended(call, stamp);
+                let make = || if is_made() { calls::written_bytes(call) as i64 } else { calls::perform(call) };
+                let result =
+                    barrier::pass(|| if cutting::has_begun() { held::change(self.descriptor, make) } else { make() });
                 if let Some(stamp) = stamp_at(self.descriptor).filter(|_| !self.only_appends()) {
                     _ = fsetxattr(file, LAST_CHANGE, &self.mark_of(stamp), XattrFlags::empty());
                 }
@@ -313,21 +342,29 @@ impl Session {
             }
             ByDescriptor::Close => {
                 self.tape.record(site, &Entry::Done(request, Outcome::default()));
-                if self.has_changed && self.tape.save() && !self.only_appends() && !self.is_author() {
+                let must_save = self.has_changed || reservations::is_releasing(self.descriptor);
+                if must_save && self.tape.save() && self.has_changed && !self.only_appends() && !self.is_author() {
                     _ = fremovexattr(file, LAST_CHANGE);
                 }
                 Step::Pass
+            }
+            ByDescriptor::Lock { .. }
+                if locks::is_unlocking(request) || reservations::is_releasing(self.descriptor) =>
+            {
+                self.log(request, Outcome::default());
+                // Others may come in as soon as it has been given up.
+                let must_save = self.has_changed || reservations::is_releasing(self.descriptor);
+                Step::Answer(if must_save && !self.tape.save() { FAILED } else { calls::perform(call) })
             }
             ByDescriptor::Lock { waits: true } => {
                 self.log(request, Outcome::default());
                 Step::Pass
             }
             _ => {
-                // Others may come in as soon as a lock is given up.
-                if matches!(kind, ByDescriptor::Lock { .. }) && self.has_changed && !self.tape.save() {
-                    return Step::Answer(FAILED);
-                }
-                let result = calls::perform(call);
+                let result = match calls::perform(call) {
+                    0 if matches!(kind, ByDescriptor::Lock { .. }) => locks::handle_taken(call, Some(self.token)),
+                    result => result,
+                };
                 let length = match kind {
                     ByDescriptor::Read => result.max(0) as usize,
                     ByDescriptor::Ask { output: Some((_, length)) } if result == 0 => length,

@@ -10,7 +10,7 @@ use upwell_protocol::TaskId;
 use upwell_protocol::session::{Branch, PutKind};
 
 use super::cutting::InSyscall;
-use super::{cutting, held, untaped};
+use super::{cutting, held, reservations, untaped};
 
 /// What is larger goes to the object store.
 const INLINE_BYTES: usize = 32 << 10;
@@ -68,6 +68,7 @@ impl Tape {
     /// Returns whether all is saved. If not, this attempt is no longer the step's, and must change nothing.
     #[must_use]
     pub fn save(self) -> bool {
+        reservations::reserve_for_step();
         untaped::cover_reads();
         crate::noise::output_gate::prepare_logged_change();
         if !cutting::has_begun() {

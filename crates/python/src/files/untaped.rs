@@ -12,8 +12,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use upwell_interpose::Syscall;
 
+use super::calls::{self, PathArgument};
 use super::repeats::{self, Manner};
-use super::{calls, cutting, held, native, opened, sessions};
+use super::{barrier, cutting, held, native, opened, sessions};
 
 /// There has been a read that neither a cut nor an image is sure to hold.
 static HAS_READ: AtomicBool = AtomicBool::new(false);
@@ -56,6 +57,30 @@ pub fn handle_read(descriptor: RawFd) -> Option<()> {
     native::is_for_tape(&fs::read_link(opened::link_to(descriptor)).ok()?).then(note_read)
 }
 
+/// For any call. No tape has a file's attributes, or a folder's entries as native code lists them.
+pub fn handle_question(call: &Syscall) -> Option<()> {
+    const FIRST: PathArgument = PathArgument { folder: None, path: 0 };
+    let descriptor = call.arguments[0] as RawFd;
+    let path = match call.number {
+        libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_listxattr | libc::SYS_llistxattr => {
+            FIRST.absolute(call)?
+        }
+        libc::SYS_fgetxattr | libc::SYS_flistxattr | libc::SYS_getdents | libc::SYS_getdents64
+            if upwell_interpose::is_unknown(descriptor) =>
+        {
+            fs::read_link(opened::link_to(descriptor)).ok()?
+        }
+        _ => return None,
+    };
+    native::is_for_tape(&path).then(note_read)
+}
+
+/// For a question about a path. A folder that native code makes is made again.
+pub fn handle_status(path: &Path) -> Option<i64> {
+    (!has_read() && native::is_for_tape(path) && !path.is_dir()).then(note_read);
+    None
+}
+
 /// The result, unless the call is to be made as any other is.
 pub fn open(call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
     let is_followed = !upwell_interpose::is_in_handler() && !cutting::is_unrecorded();
@@ -71,7 +96,7 @@ pub fn open(call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
     cover_reads();
     crate::noise::output_gate::hold(call, upwell_interpose::Output::Lasting);
     let note = || !has_read() || repeats::save(&repeats::note_change(path, Manner::Afresh));
-    let result = if note() { calls::perform(call) } else { sessions::FAILED };
+    let result = if note() { barrier::pass(|| calls::perform(call)) } else { sessions::FAILED };
     if result >= 0 {
         upwell_interpose::mark_as_recorded(result as RawFd, true);
         authors().insert(result as RawFd);

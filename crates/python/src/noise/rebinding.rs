@@ -11,6 +11,7 @@ use std::{mem, ptr, slice};
 
 use super::child_waits;
 use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
+use crate::files::shared_mutexes;
 
 const C: &CStr = c"libc.so.6";
 const CPP: &CStr = c"libstdc++.so.6";
@@ -62,7 +63,12 @@ macro_rules! replacement {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 52] = [
+static STUBS: [Stub; 57] = [
+    replacement!(c"pthread_mutex_lock", shared_mutexes::enter::<0>, shared_mutexes::REAL[0]),
+    replacement!(c"pthread_mutex_trylock", shared_mutexes::enter::<1>, shared_mutexes::REAL[1]),
+    replacement!(c"pthread_mutex_timedlock", shared_mutexes::enter::<2>, shared_mutexes::REAL[2]),
+    replacement!(c"pthread_mutex_clocklock", shared_mutexes::enter::<3>, shared_mutexes::REAL[3]),
+    replacement!(c"pthread_mutex_unlock", shared_mutexes::enter::<4>, shared_mutexes::REAL[4]),
     replacement!(c"wait4", child_waits::wait4, child_waits::WAIT4),
     replacement!(c"waitid", child_waits::waitid, child_waits::WAITID),
     replacement!(c"wait3", child_waits::wait3),

@@ -76,7 +76,7 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             tables.expectations.expect_kill(id, actor);
             if tables.objects.debts.is_borrowing(actor.object()) {
                 // This hold keeps nothing alive yet. The asker tries again.
-                let doubt = Failure::ActorDied { class: actor.to_string(), reason: "it may be ending".into() };
+                let doubt = Failure::ActorDied { class: actor.to_string(), reason: Failure::MAY_BE_ENDING.into() };
                 return d.answer(id, doubt.into());
             }
             // By way of the owner, so as to come behind an `End` that it has sent.

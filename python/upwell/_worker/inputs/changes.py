@@ -14,7 +14,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from upwell._native import Noise
@@ -59,6 +59,8 @@ _SKEW_S = 60
 
 before_removal: Callable[[str, bool], None] | None = None
 """Is told of a path that is about to lose its file or folder, and whether that is only to be moved."""
+doomed: list[str] = []
+"""The paths whose files are about to be removed or replaced. One that ends with a slash stands for all within it."""
 _entered: set[str] = set()
 """The folders that a replay has put back only to be in them."""
 _stem: contextvars.ContextVar[str] = contextvars.ContextVar("stem", default="")
@@ -163,9 +165,20 @@ def _changing(real: Any, name: str) -> Any:
             if name == "replace":
                 before_removal(path, False)
         act = functools.partial(real, *args, **keywords)
-        return _Change(name, act, path, source, (first, second if name in _OF_THE_SECOND else first)).make(site)
+        with _dooming(path, name):
+            return _Change(name, act, path, source, (first, second if name in _OF_THE_SECOND else first)).make(site)
 
     return call
+
+
+@contextlib.contextmanager
+def _dooming(path: str, name: str) -> Iterator[None]:
+    path = os.path.join(path, "") if name == "rmtree" else path.rstrip(os.sep) if name in _REMOVERS + _MOVERS else ""
+    doomed.append(path)
+    try:
+        yield
+    finally:
+        doomed.remove(path)
 
 
 def _is_stream(name: str, args: tuple[Any, ...], keywords: dict[str, Any]) -> bool:

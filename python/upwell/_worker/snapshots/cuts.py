@@ -266,7 +266,8 @@ class Cuts:
         subject = (
             f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"
         )
-        header = headers.header_of(subject, [], substitutes.wanted({}, []), lists_made=True, files=own_files.save())
+        wanted = substitutes.wanted(self._held.written, [])
+        header = headers.header_of(subject, [], wanted, lists_made=True, files=own_files.save())
         is_long = (
             self._forks.call_for_base()
             or self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES)
@@ -387,6 +388,7 @@ class Cuts:
             outcome = self._capture_what_can_be(functools.partial(capture, *args), options, changes)
         finally:
             if not isinstance(outcome, Resumed):
+                self._held.admit_changes()
                 process.stopped_s += time.monotonic() - began_s
                 for hook in hooks:
                     hook.after_snapshot(is_restored=False)

@@ -19,11 +19,12 @@ from typing import Any, NamedTuple
 
 from upwell._native import CoveredChanges, Noise, OwnFiles, open_descriptors
 from upwell._worker.checkpoints import segments
-from upwell._worker.inputs import disks, handles, maps, owned
+from upwell._worker.inputs import changes, disks, handles, maps, owned
 from upwell._worker.snapshots import locked_files, open_files
 from upwell._worker.snapshots.locked_files import Identity, Lock
 
 _WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ \S+ \d+ +(.*)$", re.MULTILINE)
+_NAMELESS = re.compile(r"/(?!memfd:(?!shared-stand-in)|dev/shm/).* \(deleted\)")
 
 
 class _File(NamedTuple):
@@ -47,15 +48,15 @@ class Expected(NamedTuple):
     databases: list[str]
     """Even a copy of one of these would not do, since SQLite knows its file by the inode."""
 
-    def check(self, rebuilt: list[str] | set[str]) -> None:
+    def check(self, rebuilt: list[str] | set[str], moved: dict[str, str]) -> None:
         """Raises unless the cut can go on with them. Those that were `rebuilt` came from the cut itself."""
         for path, identity in self.identities.items():
             if path in rebuilt and path not in self.databases:
                 continue
-            if not _are_alike(Identity.of(path), identity):
+            if not _are_alike(Identity.of(place := moved.get(path, path)), identity):
                 raise OSError(f"{path} is not the file that it had open")
-            is_as_left = path not in self.stamps or self.stamps[path] == _stamp_of(path)
-            if not is_as_left and not CoveredChanges.is_last_change_by(path, self.token):
+            is_as_left = path not in self.stamps or self.stamps[path] == _stamp_of(place)
+            if not is_as_left and not CoveredChanges.is_last_change_by(place, self.token):
                 raise OSError(f"{path}, which it had locked, has been changed since")
 
 
@@ -78,6 +79,21 @@ def _open_files() -> Iterator[_File]:
                 yield _File(it.number, it.path, it.flags, locked_files.locks_of(it.number))
 
 
+def _doomed_among(files: list[_File]) -> list[_File]:
+    """A restore has a spare for a file that is only read, and one with another name is still there."""
+    doomed = [it for it in (*CoveredChanges.doomed(), *changes.doomed) if it]
+    places = {disks.place_of(owned.find(path)) for path in doomed}
+    trees = tuple(os.path.realpath(path) + os.sep for path in doomed if path.endswith(os.sep))
+    written = (it for it in files if it.flags & os.O_ACCMODE and (it.path in places or it.path.startswith(trees)))
+    return [it for it in written if os.fstat(it.descriptor).st_nlink == 1]
+
+
+def _nameless_inodes() -> list[int]:
+    """Each is copied whole, so these are held only where a replay would not do."""
+    updated = (it for it in open_descriptors() if not it.is_file and it.flags & os.O_ACCMODE == os.O_RDWR)
+    return [it.identity[1] for it in updated if _NAMELESS.fullmatch(it.path)]
+
+
 def _writable_maps() -> list[tuple[str, tuple[int, int]]]:
     with io.FileIO("/proc/self/maps") as table:
         regions = _WRITABLE_MAP.findall(table.readall())
@@ -97,6 +113,10 @@ class HeldFiles:
         token, self._released = CoveredChanges.begin_cut()
         # Without the net, nothing would go ahead of the next change.
         self._files = list(_open_files()) if Noise.has_net() else []
+        self._doomed = _doomed_among(self._files)
+        self._files = [it for it in self._files if it not in self._doomed]
+        self.written = {it.path: Identity.of(it.path) for it in self._files if it.flags & os.O_ACCMODE}
+        """Its next change may be to move one."""
         updated = {it.path for it in self._files if it.is_updated}
         mapped = [it for it in _writable_maps() if it[0] in updated] if updated else []
         # Those who use a database share a table of its locks, which none of them counts on after a crash.
@@ -137,12 +157,19 @@ class HeldFiles:
     def options(self) -> dict[str, Any]:
         """For the capture."""
         logs = {it.path for it in self._files if owned.is_log(it.flags)}
-        locked = [it.descriptor for it in self._files if it.locks]
-        removed = open_files.inodes_of_removed_maps()
+        locked = [it.descriptor for it in self._files + self._doomed if it.locks]
+        removed = open_files.inodes_of_removed_maps() + [os.fstat(it.descriptor).st_ino for it in self._doomed]
+        removed += _nameless_inodes() if CoveredChanges.has_any() else []
         return {"updated_files": sorted(self._updated | logs), "locked_fds": locked, "removed_files": removed}
+
+    def admit_changes(self) -> None:
+        """Just after the pause."""
+        self._has_kept_changes_out = CoveredChanges.admit_changes()
 
     def secure(self) -> None:
         """Once it has been taken. Other threads have run between the listing and the pause."""
+        if not self._has_kept_changes_out and OwnFiles.carried():
+            raise InterruptedError("a thread was changing a file")
         for file in self._files:
             if file.path in self._stored:
                 os.fdatasync(file.descriptor)
@@ -166,7 +193,10 @@ class HeldFiles:
             descriptor = next(it.descriptor for it in self._files if it.path == path)
             locked_files.await_lock(path, functools.partial(_take_mutexes, descriptor, span))
         if self.expected:
-            self.expected.check(owned.rebuilt | owned.displaced.keys())
+            places = {it.number: it.path for it in open_descriptors()}
+            found = ((it.path, places.get(it.descriptor, "")) for it in self._files if it.path in self.written)
+            moved = {path: place for path, place in found if Identity.of(place) == self.written[path]}
+            self.expected.check(owned.rebuilt | owned.displaced.keys(), moved)
 
     @staticmethod
     def end() -> None:

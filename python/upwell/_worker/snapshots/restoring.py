@@ -77,7 +77,8 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
     while True:
         engine = first_release.engine_for(header.requirements)
         files = own_files.put_back(header.files) if header.files and not lost else None
-        substitutes = header.wanted.moved() + engine.substitutes + (files.substitutes() if files else [])
+        moved = header.wanted.moved([*files.rebuilt, *files.newly_displaced] if files and tag == CHAIN_TAG else [])
+        substitutes = moved + engine.substitutes + (files.substitutes() if files else [])
         lacks = lost or _native.image_lacks(header.requirements, substitutes)
         if lacks and not order.has_fallback and (missing := header.wanted.missing()):
             substitutes += missing
@@ -85,7 +86,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         # It would import whatever that user had put there.
         lacks = lacks or [f"{shelf}, which another user has taken" for shelf in sorted(taken) if os.path.lexists(shelf)]
         if not (lacks := engine.lacks or lacks):
-            _check_held_files(header, files)
+            _check_held_files(header, files, dict(moved))
             bases, deltas, origin = _fetch(session, header)
             images, deltas = [*changes, *bases], [*deltas, *(state[0] for state in later if state)]
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
@@ -132,11 +133,11 @@ def _make_room(fetched: list[Any], needed_bytes: int) -> None:
         sleep_while(lambda: not memory.has_room_to_restore(needed_bytes), _RECHECK_S)
 
 
-def _check_held_files(header: Header, files: own_files.Outcome | None) -> None:
+def _check_held_files(header: Header, files: own_files.Outcome | None, moved: dict[str, str]) -> None:
     """If this raises, the job falls back on its history."""
     try:
         if header.held:
-            header.held.check([*files.rebuilt, *files.newly_displaced] if files else [])
+            header.held.check([*files.rebuilt, *files.newly_displaced] if files else [], moved)
     except OSError:
         if files:
             own_files.take_back(files)

@@ -1,6 +1,7 @@
 """What a restore uses for a large file that has lost its path since the image, often by the job's own doing.
 
-A writable map's file is looked for nearby. A job goes on without an input until it reads what the log lacks.
+A writable map's file is looked for nearby, as is any that a cut has open for writing.
+A job goes on without an input until it reads what the log lacks.
 """
 
 from __future__ import annotations
@@ -32,9 +33,9 @@ class Wanted(NamedTuple):
     inputs: dict[str, tuple[Identity | None, tuple[int, ...]]]
     """Each with its disk. If this machine has another there, the file may still be in place elsewhere."""
 
-    def moved(self) -> list[tuple[str, str]]:
+    def moved(self, rebuilt: list[str]) -> list[tuple[str, str]]:
         """Another file may have taken the old path, as when a full buffer is put aside."""
-        lost = {path: it for path, it in self.maps.items() if it and Identity.of(path) != it}
+        lost = {path: it for path, it in self.maps.items() if it and Identity.of(path) != it and path not in rebuilt}
         return [(path, found) for path, it in lost.items() if (found := _find_near(path, it))]
 
     def missing(self) -> list[tuple[str, str]]:

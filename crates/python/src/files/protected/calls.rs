@@ -150,7 +150,7 @@ fn lend_to_driver(request: usize, argument: usize) {
 fn cover_release(call: &Syscall) {
     let descriptor = call.arguments[0] as c_int;
     let is_release = match calls::by_descriptor(call) {
-        ByDescriptor::Lock { .. } if !calls::unlocks_all(call) => {
+        ByDescriptor::Lock { .. } if !calls::unlocks_all(calls::request_of(call)) => {
             return HAS_STORED.store(LOCKED.swap(descriptor, SeqCst) >= 0 && HAS_STORED.load(SeqCst), SeqCst);
         }
         ByDescriptor::Lock { .. } | ByDescriptor::Close => {
