@@ -135,7 +135,7 @@ class ScriptConnection(Driver):
 def _check_python(session: Session) -> None:
     """Code travels as bytecode, and another minor version's would crash the workers."""
     ours = "{}.{}".format(*sys.version_info)
-    if others := {node["labels"].get(_labels.PYTHON, ours) for node in session.describe() if node["alive"]} - {ours}:
+    if others := {node["labels"].get(_labels.PYTHON, ours) for node in session.members() if node["alive"]} - {ours}:
         session.close()
         raise ConnectionError(
             f"The cluster runs Python {min(others)}, and this is Python {ours}. Use the same minor version everywhere."

@@ -1278,6 +1278,9 @@ class Session:
     def group_layout(self, group: ObjectRef[Any]) -> list[str | None] | Failure:
         """The node of each bundle, where it has one."""
 
+    def members(self) -> list[dict[str, Any]]:
+        """As `describe`, but it asks no other node, so `free` means nothing."""
+
     def describe(self) -> list[dict[str, Any]]:
         """One dict a node: `id` (hex), `alive`, `host`, `port`, `machine`, `labels`, `resources` and `free`.
 

@@ -33,6 +33,8 @@ class _Unread:
 
     def handle_raised(self, event: str) -> None:
         kind, text = event.split("\n", 1)
+        if text.startswith(f"{__package__}._worker."):  # The engine's own task.
+            return
         # Either gains only quiet, so there is nothing to measure. Off because a failed task could then go unseen. Set
         # it if the program drops failed refs on purpose. The journal has no entry on it.
         if "1" in (os.environ.get("UPWELL_IGNORE_UNHANDLED_ERRORS"), os.environ.get("RAY_IGNORE_UNHANDLED_ERRORS")):

@@ -316,7 +316,16 @@ impl Session {
     }
 
     pub fn describe(&self, host: &impl Host) -> Result<Vec<NodeReport>, Error> {
-        match self.ask(host, Op::Describe)? {
+        self.ask_for_nodes(host, Op::Describe)
+    }
+
+    /// See [`Op::ListMembers`].
+    pub fn members(&self, host: &impl Host) -> Result<Vec<NodeReport>, Error> {
+        self.ask_for_nodes(host, Op::ListMembers)
+    }
+
+    fn ask_for_nodes(&self, host: &impl Host, op: Op) -> Result<Vec<NodeReport>, Error> {
+        match self.ask(host, op)? {
             Some(Answer::Cluster { nodes, shards }) => {
                 self.shards.lock().extend(shards);
                 Ok(nodes)
@@ -341,7 +350,7 @@ impl Session {
         let start = Instant::now();
         while !is_known() {
             let is_last_try = start.elapsed() >= NEWS_TIMEOUT;
-            self.describe(host)?;
+            self.members(host)?;
             match is_known() {
                 true => {}
                 false if is_last_try => return Err(Error::OtherCluster(object)),

@@ -237,6 +237,8 @@ pub enum Op {
     },
     /// A task's replay has read something afresh, so a call that differs is not to be guessed at.
     ReadAfresh,
+    /// As [`Op::Describe`], but nobody is asked what is free. That takes a message to an eighth of all nodes.
+    ListMembers,
 }
 
 /// A link of a job's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -366,6 +368,7 @@ impl Op {
             | Op::AcceptDormancy(_)
             | Op::Will(_)
             | Op::Describe
+            | Op::ListMembers
             | Op::Remark(_)
             | Op::KeepRecording { .. }
             | Op::Restored

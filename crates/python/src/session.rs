@@ -209,6 +209,10 @@ impl Session {
         self.inquire(py, &question, |bytes| codec::decode(bytes).map(spell))
     }
 
+    fn members<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyDict>>> {
+        self.client.members(&self.host(py)).or_raise()?.into_iter().map(|node| describe(py, node)).collect()
+    }
+
     fn describe<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyDict>>> {
         self.client.describe(&self.host(py)).or_raise()?.into_iter().map(|node| describe(py, node)).collect()
     }

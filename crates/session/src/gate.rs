@@ -149,9 +149,11 @@ impl Gate {
         match (self.position, class_of(request), &request.op) {
             (Position::Open, ..) | (_, Class::Free, _) => false,
             (_, _, Op::Submit { .. } | Op::Put { .. } | Op::Get(_) | Op::Wait { .. }) if is_exempt => false,
-            (_, _, Op::Describe | Op::Abandon(_) | Op::EndCheckpoint(_) | Op::FindReference { .. }) if is_exempt => {
-                false
-            }
+            (
+                _,
+                _,
+                Op::Describe | Op::ListMembers | Op::Abandon(_) | Op::EndCheckpoint(_) | Op::FindReference { .. },
+            ) if is_exempt => false,
             (_, _, Op::Hold(objects)) if is_exempt && !self.releases_any(objects) => false,
             // It marks a place in the history, and no cut can be taken until its image is done.
             (.., Op::BeginCheckpoint) => {

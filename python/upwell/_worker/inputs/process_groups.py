@@ -84,7 +84,7 @@ def find_members(prefix: str) -> set[int]:
 
 
 def _living_ranks(token: str) -> set[int]:
-    nodes = {node["machine"]: node["id"] for node in attached().session.describe() if node["alive"]}
+    nodes = {node["machine"]: node["id"] for node in attached().session.members() if node["alive"]}
     task, ranks = remote(num_cpus=0, max_retries=0)(find_members), set[int]()
     places = [NodeAffinitySchedulingStrategy(node, soft=True) for node in nodes.values()]
     for answer in [task.options(scheduling_strategy=place).remote(_prefix(token)) for place in places]:

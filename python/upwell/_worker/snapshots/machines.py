@@ -27,8 +27,6 @@ _MAX_ASKED = 12
 _PATIENCE_S = 10.0
 _TRUSTED_FOR_S = 600.0
 
-_chooser = random.SystemRandom()
-
 
 class Needs(NamedTuple):
     """What the job needs of a machine, beside what its image does."""
@@ -76,6 +74,7 @@ class Machines:
     def __init__(self, session: Session) -> None:
         self._session = session
         self._agreed: _Agreement | None = None
+        self._rounds = 0
         self.last_objection: str | None = None
 
     def forget_answers(self) -> None:
@@ -93,7 +92,9 @@ class Machines:
         _native.keep_spare_libraries(requirements)
         others = self._one_node_of_each_other(needs.resources)
         wanted = min(len(others), _OTHER_COPIES + (len(others) + 1 >= _LARGE_CLUSTER_MACHINES))
-        unasked, objection = _chooser.sample(sorted(others), min(len(others), _MAX_ASKED)), None
+        # A node's workers begin with the same machines, since each other one costs it a connection.
+        chooser, self._rounds = random.Random(f"{self._session.node_id} {self._rounds}"), self._rounds + 1
+        unasked, objection = chooser.sample(sorted(others), min(len(others), _MAX_ASKED)), None
         while wanted and unasked:
             asked, unasked = unasked[:wanted], unasked[wanted:]
             answers = [self._ask(others[machine], requirements, made, needs.carried) for machine in asked]
@@ -115,7 +116,7 @@ class Machines:
         return None
 
     def _one_node_of_each_other(self, needs: dict[str, float]) -> dict[str, str]:
-        nodes = [node for node in self._session.describe() if node["alive"]]
+        nodes = [node for node in self._session.members() if node["alive"]]
         here = {node["machine"] for node in nodes if node["id"] == self._session.node_id}
         return {
             node["machine"]: node["id"]

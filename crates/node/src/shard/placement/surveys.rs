@@ -62,19 +62,24 @@ impl Surveys {
                 for_planner = Some(survey.free);
                 continue;
             };
-            let report = |Member { info, alive, .. }: &Member| {
-                let free = survey.free.get(&info.peer.node).unwrap_or(&info.resources);
-                NodeReport {
-                    info: info.clone(),
-                    alive: *alive,
-                    free: if *alive { free.clone() } else { Resources::default() },
-                }
-            };
-            let nodes = cx.view.listed_members().map(report).collect();
-            let shards = cx.view.shards.keys().copied().collect();
-            cx.reply(asker.session, Reply::Cluster { number: asker.number, nodes, shards });
+            Self::describe(cx, asker, &survey.free);
         }
         for_planner
+    }
+
+    /// A living node that is not in `free` is shown as idle.
+    pub fn describe(cx: &mut Context, asker: ReadId, free: &Map<NodeId, Resources>) {
+        let report = |Member { info, alive, .. }: &Member| {
+            let free = free.get(&info.peer.node).unwrap_or(&info.resources);
+            NodeReport {
+                info: info.clone(),
+                alive: *alive,
+                free: if *alive { free.clone() } else { Resources::default() },
+            }
+        };
+        let nodes = cx.view.listed_members().map(report).collect();
+        let shards = cx.view.shards.keys().copied().collect();
+        cx.reply(asker.session, Reply::Cluster { number: asker.number, nodes, shards });
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -224,6 +224,7 @@ impl Desk<'_> {
             }
             Op::Abandon(number) => self.reads.close(self.ledger, self.executor, ReadId { number, ..id }),
             Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id), None, Vec::new()),
+            Op::ListMembers => Surveys::describe(cx, id, &Default::default()),
             Op::KeepGpus(former) => {
                 let indices = self.executor.keep_gpus(id.session, &former);
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });

@@ -141,7 +141,9 @@ impl Player {
                 self.reply(Reply::Ready { number, indices: Vec::new() })
             }
             Op::FindReference { proposed: id, .. } => self.reply(Reply::Identity { number, id, replaying: false }),
-            Op::Describe => self.reply(Reply::Cluster { number, nodes: Vec::new(), shards: Vec::new() }),
+            Op::Describe | Op::ListMembers => {
+                self.reply(Reply::Cluster { number, nodes: Vec::new(), shards: Vec::new() })
+            }
             Op::Branch(branch) => self.cursor(within).into_iter().for_each(|cursor| cursor.branch = branch),
             Op::Finish(finish) => within.into_iter().for_each(|task| self.finish(task, finish.clone())),
             Op::Notify { notice, .. } => self.cues.push_back(Cue::Show(notice)),

@@ -17,7 +17,7 @@ def get_node_ip_address() -> str:
     if attachment := process.attachment:
         with contextlib.suppress(ConnectionError):
             session = attachment.session
-            return str(next(node["host"] for node in session.describe() if node["id"] == session.node_id))
+            return str(next(node["host"] for node in session.members() if node["id"] == session.node_id))
     try:
         return socket.gethostbyname(socket.gethostname())
     except OSError:
