@@ -1,13 +1,19 @@
 """What the operating system says of each node, and what the bare network does meanwhile."""
 
+import contextlib
+import importlib
 import socket
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
 import numpy as np
 import psutil
 
 from ..training import clock
 from . import histogram
+
+T = TypeVar("T")
 
 ECHO_PORT = 7599
 # Connections are counted this long before the end, at which every node reports to the driver's.
@@ -61,6 +67,12 @@ def spread(all_costs: list[dict[str, float]]) -> dict[str, dict[str, float]]:
         name: {"median": round(float(np.median(column)), 3), "most": round(max(column), 3)}
         for name, column in columns.items()
     }
+
+
+def without_engine(engine: str, probe: Callable[..., T], *args: object) -> T:
+    """Or Upwell would save the task ahead of each datagram, and the round trip would not be the bare network's."""
+    with importlib.import_module(engine).unrecorded(saves=False) if engine == "upwell" else contextlib.nullcontext():
+        return probe(*args)
 
 
 def echo(host: str, end_s: float) -> None:

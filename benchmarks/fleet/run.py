@@ -114,8 +114,11 @@ class Run:
         ends = ends if len(ends) > 1 else self._nodes
         ends = random.Random(self._plan.seed).sample(ends, min(2 * PING_PAIRS, len(ends)))
         pairs = dict(zip(ends[::2], ends[1::2], strict=False))
-        self._echoes = self._on_each({server: (hosts[server], end_s) for server in pairs.values()}, probes.echo)
-        return self._on_each({client: (hosts[server], start_s, end_s) for client, server in pairs.items()}, probes.ping)
+        name = self._engine.name
+        echoes = {server: (name, probes.echo, hosts[server], end_s) for server in pairs.values()}
+        pings = {client: (name, probes.ping, hosts[server], start_s, end_s) for client, server in pairs.items()}
+        self._echoes = self._on_each(echoes, probes.without_engine)
+        return self._on_each(pings, probes.without_engine)
 
     def _build_estates(self) -> dict[str, tuple[lineage.Estate, dict]]:
         plan = self._plan
