@@ -380,7 +380,7 @@ class Strand:
             elif timeout == 0:
                 return False
             elif self._handed_over_in_this_request():
-                if not self._is_let_go_by_a_loop(is_ready):
+                if not self._is_let_go_by_a_loop(thing, is_ready):
                     self._hand_over()
                 continue
             elif self.part.turns or self.is_finished:
@@ -395,12 +395,14 @@ class Strand:
                 self.waited_s = max(self.waited_s, until_s or 0.0) + 1e-6
                 return False
 
-    def _is_let_go_by_a_loop(self, is_ready: Callable[[], bool]) -> bool:
+    def _is_let_go_by_a_loop(self, thing: object, is_ready: Callable[[], bool]) -> bool:
         """A strand's own loop takes the lock that all executors share, for a moment and with no turn."""
-        clock = WakingClock()
+        shared = getattr(sys.modules.get("concurrent.futures.thread"), "_global_shutdown_lock", None)
+        # It starts a thread meanwhile, which takes long on a busy machine.
+        clock, patience_s = WakingClock(), PATIENCE_S if thing is shared else _LOOSE_PATIENCE_S
         while not is_ready():
             is_any_running = any(it.is_outside and it is not self for it in list(self.turns.loose))
-            if not is_any_running or clock.elapsed_s() > _LOOSE_PATIENCE_S:
+            if not is_any_running or clock.elapsed_s() > patience_s:
                 return is_ready()
             self.doze(_LOOSE_PATIENCE_S / 200)
         return True
