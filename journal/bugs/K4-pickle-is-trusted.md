@@ -60,3 +60,11 @@ The rest have state outside the process, which no image holds, so the only other
 
 **Where the user has asked for pickles** this is no bug any more, but [a limit of the promise](../../docs/guarantees.md#what-is-not-promised). A pickle is asked for because it holds only chosen objects, and so loads in a fresh process on any machine.
 What holds all the rest is an image, which that user has declined. The program now has a GPU in place of that choice.
+
+## No pickle that was not asked for
+
+Five ways still led to one: a file that native code had open for update, `shared_memory` among them; three failed snapshots, even for a disk that was full for a moment; a reply whose image had failed; noise beside threads with no cut;
+and the cancellation of a generator method. All are gone, since [a cut](../cuts.md) now covers such a reply. An actor that can have no snapshot keeps all its calls, so its log grows where a pickle had cut it. Its owner is told.
+The test is `test_an_actor_that_can_have_no_snapshot_keeps_its_calls_and_is_not_pickled`.
+
+A drain to machines that no image fits still uses a pickle, since the actor would otherwise wait for ever, and it now warns. That leaves a GPU, for which nothing has been tried, since none could be had.

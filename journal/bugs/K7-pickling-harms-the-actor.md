@@ -30,3 +30,7 @@ To put the attributes back afterwards was rejected: a hook that flushes a buffer
 **Third fix.** The fork also calls the function that a `__reduce__` names. If that makes a new instance which nothing else refers to, the attributes do as well, and the hook is never run in the actor.
 
 **Still open.** The actor's own hooks, a native class's, and those that look their object up: `checkpoints/actors_own_hook_harms_it.py`.
+
+**Fourth fix.** An actor's own `__getstate__` is passed over unless it has a hook that loads too, and that program is right. [Only a GPU](K4-pickle-is-trusted.md#no-pickle-that-was-not-asked-for) now brings a pickle that nobody asked for.
+
+**Still open** beside a GPU. To run the remaining hooks in a fork was weighed. A fork cannot use the GPU, and a hook that flushes a buffer there would have it written twice.

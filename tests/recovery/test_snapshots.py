@@ -16,6 +16,7 @@ import sys
 import tempfile
 import threading
 import time
+import urllib.parse
 import zipfile
 
 import numpy as np
@@ -25,7 +26,7 @@ import upwell
 from recovery.testbed import all_warnings
 from support import on_node, run_upwell, until
 from upwell._worker.inputs import made
-from upwell._worker.snapshots import open_files, writing
+from upwell._worker.snapshots import writing
 
 OFTEN = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.2"}}
 NOT_YET = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "1000"}}
@@ -278,26 +279,27 @@ def test_a_thread_that_is_started_after_a_snapshot_is_not_taken_for_its_writer(t
         until(lambda: testbed.listed("Ledger")[0]["replay_steps"] == 0)
 
 
-def test_an_actor_that_can_have_no_snapshot_turns_to_pickles(testbed):
+def test_an_actor_that_can_have_no_snapshot_keeps_its_calls_and_is_not_pickled(testbed):
     @upwell.remote
     class Client:
         def __init__(self):
-            self.calls, self.listener = 0, socket.create_server(("127.0.0.1", 0))
+            self.listener = socket.create_server(("127.0.0.1", 0))
 
         def __getstate__(self):
-            return {"calls": self.calls}
+            return {}
 
         def count(self):
-            self.calls += 1
-            return self.calls
+            urllib.parse.uses_netloc.append("counted")  # No pickle holds this.
+            return urllib.parse.uses_netloc.count("counted")
 
     client, counts = Client.remote(), []
 
-    def is_pickled():
+    def is_warned():
         counts.append(upwell.get(client.count.remote()))
-        return testbed.listed("Client")[0]["restores_from"] == "pickle"
+        return any("so all its calls are kept" in text for text in testbed.warnings())
 
-    until(is_pickled)
+    until(is_warned)
+    assert testbed.listed("Client")[0]["restores_from"] != "pickle"
     testbed.kill_node_of("Client")
     assert upwell.get(client.count.remote()) == len(counts) + 1
 
@@ -607,7 +609,7 @@ def test_a_history_is_not_given_up_for_a_snapshot_that_other_machines_could_not_
 
     scratcher = Scratcher.remote()
     scratcher.run.remote()
-    (warning,) = until(testbed.warnings)
+    (warning,) = until(all_warnings)
     assert "too few machines could restore it" in warning and "scratch, which it made in no shared folder" in warning
     assert testbed.listed("Scratcher")[0]["restores_from"] == "constructor"
 
@@ -725,13 +727,6 @@ def test_a_reply_gets_its_snapshot_though_a_machine_that_is_asked_has_just_died(
     upwell.get(reader.read.remote())
     idle_testbed.kill_node(victim["id"])
     assert idle_testbed.listed("Reader")[0]["restores_from"] in ("savepoint", "snapshot")
-
-
-def test_a_transaction_that_is_under_way_does_not_turn_an_actor_to_pickles(tmp_path):
-    with contextlib.closing(sqlite3.connect(tmp_path / "database")) as database:
-        database.execute("create table steps (number)")
-        database.execute("insert into steps values (0)")
-        assert not (open_files.unheld() or "").startswith(str(tmp_path))
 
 
 def test_a_call_that_writes_a_file_needs_no_snapshot(idle_testbed, tmp_path):

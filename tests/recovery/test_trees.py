@@ -236,14 +236,9 @@ def test_an_actor_is_saved_with_its_replies_again_once_its_child_has_closed_what
         self.shell.stdin.write(f"{line}; echo\n".encode())
         self.shell.stdout.readline()
 
-    def uses_pickles(_):
-        return upwell._process.process.actor.uses_pickles()
-
     keeper = Keeper.remote("Command", tmp_path)
     get(keeper.__ray_call__.remote(tell, "exec 5< /proc/meminfo"))
-    assert get(keeper.__ray_call__.remote(uses_pickles))
     get(keeper.__ray_call__.remote(tell, "exec 5<&-"))
-    until(lambda: not get(keeper.__ray_call__.remote(uses_pickles)))
     diary = step(keeper, [])
     kill_process_of(keeper, tmp_path)
     step(keeper, diary)

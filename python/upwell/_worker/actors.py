@@ -23,11 +23,10 @@ from upwell._recording import excused, unrecorded
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, finalizers, gpus, identities, leftovers, randomness, unwinding
 from upwell._worker.exits import has_users_handler
-from upwell._worker.inputs import made, maps, native_reads, queues
+from upwell._worker.inputs import made, maps, queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
 from upwell._worker.performance import complete
-from upwell._worker.snapshots import open_files
 from upwell._worker.snapshots.marks import Marks, Midway
 from upwell.exceptions import ActorUnavailableError
 
@@ -54,7 +53,7 @@ class HostedActor:
     _instance: Any = None
     _why_no_pickle: Exception | None = None
     _why_no_image: str | None = None
-    _is_held_to_pickles = _is_held_by_children = False
+    """For one that has turned to pickles."""
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
     has_unsaved_noise = False
@@ -220,10 +219,10 @@ class HostedActor:
         return likenesses("self", self._instance, set()) | likenesses(self.cls.__name__, shared, set())
 
     def uses_pickles(self) -> bool:
-        """An image is whole by construction. A pickle may not be, so it is for those who ask, or can have no image."""
+        """An image is whole by construction. A pickle may not be, so it is only for those who ask, and for a GPU."""
         if self._stage.snapshots.obstacle():
             return True
-        return self._asks_for_pickles() or (self._is_held_to_pickles and self.settings.checkpoint != "snapshot")
+        return self._asks_for_pickles() or (bool(self._why_no_image) and self.settings.checkpoint != "snapshot")
 
     def may_have_cuts(self) -> bool:
         """One that has been written to be pickled expects its hooks to bring it back."""
@@ -239,26 +238,19 @@ class HostedActor:
         return self.background is None and not self.settings.keeps_no_history and not self.uses_pickles()
 
     def turn_to_pickles(self, why_no_image: str) -> None:
-        self._is_held_to_pickles, self._why_no_image = True, why_no_image
-        self._is_held_by_children = leftovers.has_children()
+        """For a GPU, or where `upwell.savepoint()` or a drain has asked for a checkpoint of either kind."""
+        self._why_no_image = why_no_image
         if self.settings.checkpoint == "snapshot":
             self.warn_of_no_pickle(f"can have no snapshot either ({why_no_image})", "snapshot")
 
-    def look_for_shared_files(self) -> bool:
-        """Returns whether it turns to pickles for one. No image holds it, and a replay may write to it twice."""
-        made.has_news = False
+    def warn_of_no_image(self, reason: Exception) -> None:
         if self.uses_pickles() or self.settings.checkpoint == "snapshot":
-            return False
-        with unrecorded(), native_reads.unseen():
-            if path := open_files.unheld():
-                self.turn_to_pickles(f"{path} is open for both reading and writing")
-        return path is not None
-
-    def note_image(self) -> None:
-        """One has been kept. What a child has open comes and goes, so it is no reason to do without them for good."""
-        if self._is_held_by_children and self._why_no_pickle and not self.background:
-            self._is_held_to_pickles = self._is_held_by_children = False
-            self._why_no_image, self.inputs.is_saveable = None, True
+            return self.warn_of_no_pickle(f"can have no snapshot either ({reason})", "snapshot")
+        self.warn(
+            "snapshot",
+            f"can have no snapshot ({reason}), so all its calls are kept, and may be run again to recover it. If its "
+            'objects are all of its state, give it checkpoint="pickle".',
+        )
 
     def look_for_gpu(self) -> None:
         """One that it has not reserved."""
@@ -295,7 +287,6 @@ class HostedActor:
 
     def is_due_at_birth(self, run: Run) -> bool:
         """Whether its constructor's reply needs a checkpoint."""
-        self.look_for_shared_files()
         if not self.uses_pickles():
             self.inputs.note_size(_IMAGE_BYTES)
             self.watch = None if self.overlap else self.checkpointer.watch(self._instance)
@@ -323,7 +314,14 @@ class HostedActor:
                 self.is_replying = False
             if self._has_paused_collector:
                 self._resume_collector()
-        return None if self.settings.checkpoint == "snapshot" else self.save()
+        return None
+
+    def save_in_call(self) -> tuple[Outgoing | None] | None:
+        """Returns the checkpoint for the call's results, if it could be saved. An image needs none."""
+        if self.uses_pickles():
+            return (pickled,) if (pickled := self.save()) else None
+        run = thread.run
+        return (None,) if run and self.has_images_with_replies() and self._stage.snapshots.with_reply(run) else None
 
     @excused
     def save(self) -> Outgoing | None:
@@ -343,8 +341,7 @@ class HostedActor:
                 # No snapshot goes with a reply, or records what native code reads.
                 if obstacle or self.settings.checkpoint == "every_call" or checkpoints.blames_native_code(error):
                     self.warn_of_no_pickle(obstacle)
-            if self.uses_pickles() or self.background:  # Otherwise the next reply may have an image.
-                self.inputs.is_saveable, self.watch = False, None
+            self.inputs.is_saveable, self.watch = False, None
             return None
         self.start_afresh()
         leftovers.pass_checkpoint()
@@ -416,7 +413,6 @@ class HostedActor:
         self._instance = checkpoints.revive(self.cls, state)
         if rest:
             self.get_background().restore(rest)
-        self.look_for_shared_files()
         self.inputs.note_size(0 if self.uses_pickles() else _IMAGE_BYTES)
         self._watch_replies()
         for path in checkpoints.overwritten:

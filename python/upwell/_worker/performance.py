@@ -51,7 +51,7 @@ class Performance:
         self.label, self._returns, self._args, self._needed = opened
         self.is_cancelled = False
         """Set for a call of a concurrent actor. However it then ends, its results say that it was cancelled."""
-        self.save_actor: Callable[[], Outgoing | None] | None = None
+        self.save_actor: Callable[[], tuple[Outgoing | None] | None] | None = None
         """Set for a call of a plain actor."""
         self.checkpoint: Outgoing | None = None
         """To be sent with the results."""
@@ -162,7 +162,7 @@ class Performance:
         if save() is None:
             return False
         items.close()
-        self.checkpoint = save()
+        (self.checkpoint,) = save() or (None,)
         return True
 
     async def _await_reader(self, index: int) -> None:

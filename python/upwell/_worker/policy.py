@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from upwell import _futures
 from upwell._native import Noise, Recorder
 from upwell._worker import gpus
-from upwell._worker.inputs import handles, made, maps, outside
+from upwell._worker.inputs import maps, outside
 
 if TYPE_CHECKING:
     from upwell._drill.probe import Probe
@@ -46,28 +46,15 @@ class CheckpointPolicy:
         if _is_noisy(actor):
             self._snapshots.cuts.begin(is_needed=True)
             actor.has_unsaved_noise |= actor.is_due_for_noise(run)
-        is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable and not self._would_flush()
+        is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable and actor.uses_pickles()
         return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
-
-    def save_when_alone(self, actor: HostedActor) -> Outgoing | None:
-        """A pickle may miss something, so noise gets one only where it can have no cut."""
-        if actor.has_unsaved_noise and not actor.uses_pickles() and self._snapshots.cuts.can_be_had():
-            actor.has_unsaved_noise = False
-            return None
-        return actor.save()
-
-    def _would_flush(self) -> bool:
-        """A pickle flushes the actor's logs, and a restore from the cut before it would write those lines again."""
-        return bool(self._snapshots.cuts.ident) and any(it.logs_writes() for it in [*handles.by_descriptor.values()])
 
     def _is_due(self, actor: HostedActor, run: Run) -> bool:
         """Whether a replay of the step might not come to the same state."""
-        is_new = run.kind == "constructor"
-        needs_pickle = actor.is_due_at_birth(run) if is_new else made.has_news and actor.look_for_shared_files()
+        needs_pickle = run.kind == "constructor" and actor.is_due_at_birth(run)
         is_noisy, locked = _is_noisy(actor), self._snapshots.locked_files
         if is_noisy and (actor.background or self._snapshots.cuts.cover_outputs()):
             self._snapshots.cuts.begin(is_needed=True)
-            is_noisy = actor.is_due_for_noise(run) and not self._snapshots.cuts.can_be_had()
         return bool(
             needs_pickle
             or actor.settings.checkpoint == "every_call"

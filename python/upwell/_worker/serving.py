@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import collections
-import functools
 import os
 import pickle
 import sys
@@ -125,7 +124,7 @@ class Worker:
                 self._checkpoint(actor, order)
             elif order is None:
                 assert actor is not None and actor.overlap is not None
-                actor.overlap.release_reply(functools.partial(self.policy.save_when_alone, actor))
+                actor.overlap.release_reply(actor.save)
             else:
                 self._clean_up()
                 os._exit(0)
@@ -134,7 +133,6 @@ class Worker:
             del order  # It may be keeping shared memory on loan.
 
     def _checkpoint(self, actor: HostedActor, order: Checkpoint) -> None:
-        actor.look_for_shared_files()
         actor.look_for_gpu()
         state = actor.save() if actor.uses_pickles() and self.snapshots.is_time_to_try_pickle() else None
         if state is not None:
@@ -235,7 +233,7 @@ class Worker:
                     performance = Performance(self._session, run, (label, returns, args, needed))
                     self._count_call(function, performance.manner.max_calls)
                     if process.actor:
-                        performance.save_actor = process.actor.save
+                        performance.save_actor = process.actor.save_in_call
                     results, digest_of = complete(performance.perform(lambda: function))
                     checkpoint = performance.checkpoint
         except SystemExit:

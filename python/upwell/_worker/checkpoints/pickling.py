@@ -213,8 +213,8 @@ class StatePickler(Pickler):
         if has_hooks := instances.has_hooks(kind):
             self.doubtful.pop(kind, None)
             self.doubtful[kind] = obj
-        # The hooks of the actor's own class can only have been written for its checkpoints.
-        prefers_hooks = kind in known.rebuilt or (has_hooks and kind is known.actor_class)
+        # The hooks by which the actor's own class is loaded can only have been written for its checkpoints.
+        prefers_hooks = kind in known.rebuilt or (kind is known.actor_class and instances.has_loading_hooks(kind))
         may_pass_over = instances.way_for(kind) is Way.ATTRIBUTES and not prefers_hooks
         if may_pass_over and has_hooks and kind not in known.asked:
             known.asked.add(kind)

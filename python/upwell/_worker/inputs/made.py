@@ -22,15 +22,12 @@ _latest: dict[str, dict[str, bytes | None]] = {}
 """By folder, each with the task that made it."""
 _unsynced: dict[bytes | None, set[str]] = {}
 """By task, of which only the latest matters."""
-has_news = False
-"""A file has been opened for writing."""
 on_write: Callable[[str], None] | None = None
 
 
 def note(path: Any, *, step: bytes | None = None) -> None:
     """A thread that runs no step says for which `step` it was made."""
-    global has_news
-    has_news, task = True, step if step and process.actor is None else _task()
+    task = step if step and process.actor is None else _task()
     with contextlib.suppress(OSError, TypeError, KeyError):  # Another thread may be here too.
         path = os.path.abspath(os.fsdecode(path))
         if on_write:

@@ -45,15 +45,6 @@ class _File(NamedTuple):
     is_inheritable: bool
 
 
-def unheld() -> str | None:
-    """The path of one that no image can hold. A transaction's files are soon free."""
-    named = (it for it in _sort()[1] if it.status.st_nlink and not it.path.endswith("-journal"))
-    mapped = _writable_maps()
-    paths = [it.path for it in named if not is_database(it.descriptor) and it.path not in mapped]
-    locked = {it.path for it in locked_files.holdable(is_at_reply=True)} if paths else ()
-    return next((path for path in paths if path not in locked), None)
-
-
 def _regions() -> list[tuple[bytes, bytes, bytes, bytes]]:
     with io.FileIO("/proc/self/maps") as table:
         regions = _WRITABLE_MAP.findall(table.readall())

@@ -58,8 +58,8 @@ _FIRST_IN_A_STEP_S = 10.0
 """A step that has worked for less is simply run again."""
 _PICKLE_GAP_S = 10.0
 _THREADS_PATIENCE_S = 0.5
-_FAILURES_BEFORE_PICKLES = 3
-"""Until then a replay is short enough, and is exact where a pickle may not be."""
+_TRIES = 3
+"""What is in the way of so many images in a row is taken to last."""
 _FIRST_AFTER_UPDATE_S = 0.1
 """A short task that writes one file and returns has no need of a savepoint."""
 _FAILING_SHARE = 0.1
@@ -174,8 +174,11 @@ class Snapshotter:
         if self._has_lull() and self._take(None):
             return True
         self._await_writer()
-        if process.actor and (objection := self._writing.machines.last_objection):
-            process.actor.turn_to_pickles(objection)
+        if (actor := process.actor) and (objection := self._writing.machines.last_objection):
+            had_images = not actor.uses_pickles()
+            actor.turn_to_pickles(objection)
+            if had_images and actor.uses_pickles():
+                actor.warn("drain", f"is drained as a pickle, which has only its objects, since {objection}.")
         return False
 
     def _has_lull(self) -> bool:
@@ -192,12 +195,14 @@ class Snapshotter:
         """Takes a savepoint after a call's last line. Returns whether that has been kept."""
         if Recorder.is_replaying():  # It has left out some of its history, which no savepoint cuts.
             return False
+        if self._pace.failures >= _TRIES and self.cuts.cover_outputs():
+            return False
         with unrecorded(), signals.deferred():
             self._await_writer()
             if process.actor and process.actor.is_replying:
                 _await_threads(self.cuts.ident)
             self.is_in_use = self._has_no_pickle = True
-            for _ in range(_FAILURES_BEFORE_PICKLES):  # A machine that was asked may just have died.
+            for _ in range(_TRIES):  # A machine that was asked may just have died.
                 failures = self._pace.failures
                 if self._take(run):
                     return True
@@ -590,8 +595,6 @@ class Snapshotter:
         try:
             cost_s, is_whole = writing.finish(captured, header, refs, needs, unsynced, is_awaited=is_awaited)
             self._pace.note_cost(capture_s + cost_s + time.thread_time(), is_whole=is_whole)
-            if process.actor:
-                process.actor.note_image()
         except SessionLost:
             pass
         except Exception as reason:
@@ -606,11 +609,12 @@ class Snapshotter:
         Noise.forget_images()
         actor = process.actor
         is_mishap = getattr(reason, "is_passing", not isinstance(reason, Declined))
-        may_turn = actor and not actor.uses_pickles() and (actor.is_replying or memory.has_room_for_pickle())
-        if actor and may_turn and (run is None or run is actor.marked_run or actor.is_replying):
-            if self._pace.failures >= _FAILURES_BEFORE_PICKLES or (run is not None and not is_mishap):
+        if actor and run and run is actor.marked_run and not actor.uses_pickles() and memory.has_room_for_pickle():
+            if self._pace.failures >= _TRIES or not is_mishap:
                 actor.turn_to_pickles(str(reason))
             return
+        if actor and not actor.uses_pickles() and (actor.is_replying or (run is None and self._pace.failures < _TRIES)):
+            return  # A reply is given a cut instead.
         if is_mishap and self._pace.failures < _QUIET_MISHAPS:
             return
         is_young = self._step is None or time.monotonic() - self._step[1] < _QUIET_TASK_S
@@ -618,7 +622,7 @@ class Snapshotter:
             return
         if run is None:
             assert process.actor is not None
-            return process.actor.warn_of_no_pickle(f"can have no snapshot either ({reason})", "snapshot")
+            return process.actor.warn_of_no_image(reason)
         may_mark = process.actor and not process.is_script
         cure = "Call upwell.savepoint() in its loop." if may_mark else f"{VARIABLE}=off silences this."
         warning = (
