@@ -57,10 +57,10 @@ def interrupted(sink, program, *args):
     return result
 
 
-def run_through_a_death(testbed, count, program, *args, meanwhile=lambda: None):
+def run_through_a_death(testbed, count, program, *args, meanwhile=lambda: None, **options):
     """Returns what the program returned the second time, and all that it sent. It is killed after `count` items."""
     sink = Sink.remote()
-    ref = interrupted.remote(sink, program, *args)
+    ref = interrupted.options(**options).remote(sink, program, *args)
     until(lambda: len(upwell.get(sink.read.remote())) >= count)
     meanwhile()
     testbed.kill_node_of("interrupted")
@@ -506,8 +506,6 @@ def test_a_file_that_is_too_large_to_keep_is_named_if_it_has_changed(testbed):
         file.truncate(300_000_000)
 
     def program(sink):
-        with upwell.unrecorded(saves=False):  # So that no savepoint is taken.
-            os.urandom(1)
         weights = path.read_bytes()
         upwell.get(sink.add.remote(len(weights)))
 
@@ -516,7 +514,8 @@ def test_a_file_that_is_too_large_to_keep_is_named_if_it_has_changed(testbed):
             file.seek(123_456_789)
             file.write(b"1")
 
-    run_through_a_death(testbed, 1, program, meanwhile=change)
+    unsaved = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "off"}}
+    run_through_a_death(testbed, 1, program, meanwhile=change, runtime_env=unsaved)
     assert str(path) in until(testbed.warnings)[0]
 
 
