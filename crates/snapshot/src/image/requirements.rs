@@ -74,10 +74,11 @@ impl Requirements {
         self.files.iter().enumerate().all(is_there) && self.paths.iter().all(|path| other.paths.contains(path))
     }
 
-    /// Each is the path of a file of the image, and that of another to be used in its place unchecked.
+    /// Each is the path of a file of the image, and that of another to be used in its place unchecked. A folder is only not looked for.
     pub fn with_substitutes(mut self, substitutes: &[(PathBuf, PathBuf)]) -> Self {
         for (path, other) in substitutes {
             self.files.iter_mut().filter(|it| it.path == *path).for_each(|it| it.substitute(other));
+            self.paths.retain(|it| it != path);
         }
         self
     }
