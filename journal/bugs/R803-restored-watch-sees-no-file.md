@@ -4,6 +4,21 @@
 
 **Found by** [the workloads on real libraries](../library-workloads.md), as `WatchedFolder-actor-storm`.
 
-**What is known.** No image holds an inotify descriptor. The first release's actor died in its replay, which was at least loud.
+**Cause.** No image held an inotify descriptor. A cut left it out, and `watchdog` takes `EBADF` for its own closing.
 
-**Still open.** `tests/bugs/reruns/restored_watch_sees_no_file.py` shows it. No fix has been tried.
+**Fix.** An instance comes back with its watches under their numbers, with the events that it had queued, and with more for how each folder now differs from its listing in the image (`crates/snapshot/src/descriptors/inotify`).
+A `timerfd`, a `signalfd`, a `pidfd` of the process itself, and files of `/proc` and `/sys` come back too. The kernel made three things hard.
+
+| It does not | So |
+|---|---|
+| Say what path a watch has | `inotify_add_watch` is overheard. A folder that has been renamed is looked for by its inode |
+| Let a queue be looked at | A *twin* with the same watches is read at each capture. The queue is as many of its last bytes as `FIONREAD` says. If it reaches further back than the twin, there is no image yet |
+| Let an event be written | Each is acted out in a scratch folder that has the watch's number meanwhile. The `IN_IGNORED` of those watches is lost, since the queue is kept full |
+
+A pipe in the descriptor's place, fed by a thread, would have been easier to fill. But each later `inotify_add_watch` would have had to be redirected, and reads kept to whole events.
+
+**What leaves no trace cannot be told.** No process watches while the job is down. A folder in which a file came and went, or was only read, is the same afterwards as one in which nothing happened.
+
+**Tests.** `restored_watch_sees_no_file.py`, and `crates/snapshot/tests/images/kernel_objects.rs`.
+
+**Cost.** Each capture lists each watched folder, and a watcher takes two of the kernel's instances. Not measured.

@@ -81,7 +81,7 @@ pub fn start(wanted: Tracking) -> Tracking {
 }
 
 /// It stays open, and a program may count on a low number that it has closed being free.
-fn out_of_the_way(descriptor: OwnedFd) -> OwnedFd {
+pub fn out_of_the_way(descriptor: OwnedFd) -> OwnedFd {
     const FIRST_NUMBER: RawFd = 256;
     rustix::io::fcntl_dupfd_cloexec(&descriptor, FIRST_NUMBER).unwrap_or(descriptor)
 }

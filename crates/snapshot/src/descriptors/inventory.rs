@@ -9,8 +9,10 @@ use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, fstatfs, stat, tell
 use rustix::io::{FdFlags, fcntl_getfd, ioctl_fionread};
 
 use super::channels;
+use super::inotify::{self, twins};
 use super::listings::Listing;
 use super::sockets::Socket;
+use super::timers::Timer;
 use super::{Descriptor, Target};
 use crate::cut::watch;
 use crate::image::FileCatalog;
@@ -64,12 +66,22 @@ enum Kind {
     Epoll,
     Socket(Socket),
     EndedPipe,
+    Watcher(inotify::Instance),
+    Twin,
+    Timer(Timer),
+    Signals(u64),
+    OwnProcess,
+    Gauge(PathBuf),
 }
 
 impl<'a> Inventory<'a> {
     /// `own` are the descriptors that the capture itself is using.
     pub fn take(options: &Options, own: &[RawFd], tree: Option<&'a Tree>) -> Result<Self, Declined> {
         let (mut entries, tools) = (Vec::new(), tree.map(Tree::tools).unwrap_or_default());
+        twins::renew(|number| {
+            let is_borrowed = tree.is_some_and(|tree| tree.lenders_descriptors(number).is_some());
+            !is_borrowed && !options.leave_descriptors.contains(&number)
+        })?;
         for number in sys::open_descriptors()?.into_iter().filter(|number| !tools.contains(number)) {
             // Another thread may close one meanwhile.
             let path = fs::read_link(format!("/proc/thread-self/fd/{number}"));
@@ -118,6 +130,10 @@ impl<'a> Inventory<'a> {
                 || watches.contains(&entry.number)
             {
                 Kind::Left
+            } else if twins::instance_of(entry.number).is_some() {
+                Kind::Twin
+            } else if let Some(instance) = inotify::Instance::read(entry.number)? {
+                Kind::Watcher(instance)
             } else {
                 entry.classify(&entries, place, options, tree).map_err(|why| entry.decline(why))?
             };
@@ -134,10 +150,12 @@ impl<'a> Inventory<'a> {
                 inventory.0[place].kind = kind.filter(|_| is_carried).ok_or(declined)?;
             }
             let entry = &mut inventory.0[place];
-            if matches!(entry.kind, Kind::Channel { .. } | Kind::EndedPipe | Kind::EventCounter | Kind::Epoll) {
-                let queued = ioctl_fionread(borrow(entry.number)).unwrap_or(0) as usize;
-                entry.contents = vec![0; queued + MAX_ARRIVING_BYTES];
-            }
+            let room_bytes = match &entry.kind {
+                Kind::Channel { .. } | Kind::EndedPipe | Kind::EventCounter | Kind::Epoll => MAX_ARRIVING_BYTES,
+                Kind::Watcher(instance) => MAX_ARRIVING_BYTES + instance.room_bytes(),
+                _ => continue,
+            };
+            entry.contents = vec![0; ioctl_fionread(borrow(entry.number)).unwrap_or(0) as usize + room_bytes];
         }
         Ok(inventory)
     }
@@ -198,8 +216,11 @@ impl<'a> Inventory<'a> {
             }
             (entry.status, entry.flags) = (status, fcntl_getfl(descriptor)?);
             entry.closes_on_exec = fcntl_getfd(descriptor)?.contains(FdFlags::CLOEXEC);
-            entry.offset =
-                if matches!(entry.kind, Kind::File | Kind::Segment | Kind::Listing) { tell(descriptor)? } else { 0 };
+            entry.offset = if matches!(entry.kind, Kind::File | Kind::Segment | Kind::Listing | Kind::Gauge(_)) {
+                tell(descriptor)?
+            } else {
+                0
+            };
             let length = match entry.kind {
                 Kind::Channel { connection: Some(_), .. } if channels::has_unsent(entry.number) => {
                     return Err(rustix::io::Errno::AGAIN.into());
@@ -213,6 +234,11 @@ impl<'a> Inventory<'a> {
                     let info =
                         sys::read_line(format_args!("/proc/thread-self/fdinfo/{}", entry.number), &mut entry.contents);
                     info.ok_or(io::ErrorKind::FileTooLarge)?.len()
+                }
+                Kind::Watcher(ref instance) => instance.peek(entry.number, &mut entry.contents)?,
+                Kind::Timer(ref mut timer) => {
+                    *timer = Timer::read(entry.number).ok_or(io::ErrorKind::InvalidData)?;
+                    0
                 }
                 _ => 0,
             };
@@ -274,6 +300,12 @@ impl<'a> Inventory<'a> {
                     let (count, semaphore) = state.ok_or_else(|| entry.decline("cannot be read on this kernel"))?;
                     Target::EventCounter { count, is_semaphore: semaphore == "1" }
                 }
+                Kind::Watcher(ref instance) => Target::Watcher(instance.with_queued(&entry.contents)),
+                Kind::Twin => Target::Twin,
+                Kind::Timer(timer) => Target::Timer(timer),
+                Kind::Signals(mask) => Target::Signals(mask),
+                Kind::OwnProcess => Target::OwnProcess,
+                Kind::Gauge(ref path) => Target::Gauge { path: path.clone(), offset: entry.offset },
                 Kind::Epoll => self.describe_set(entry)?,
                 Kind::Socket(ref socket) => Target::Socket(socket.clone()),
                 Kind::EndedPipe => Target::EndedPipe { queued: entry.contents.clone() },
@@ -316,7 +348,9 @@ impl Entry<'_> {
         match FileType::from_raw_mode(self.status.st_mode) {
             FileType::CharacterDevice if is_stateless => Ok(Kind::Path),
             FileType::Directory if !self.is_at_its_path() => Err("has no path to be opened by"),
-            FileType::RegularFile | FileType::Directory if is_the_kernels() => Err("describes this machine"),
+            FileType::RegularFile | FileType::Directory if is_the_kernels() => {
+                self.path_of_gauge(options).map(Kind::Gauge).ok_or("describes this machine")
+            }
             FileType::RegularFile | FileType::Directory if has_stray_lock() => Err("holds a lock"),
             FileType::RegularFile if self.flags.contains(OFlags::RDWR) && !self.is_updated && !is_supervised => {
                 Err("is open for both reading and writing, so a restored process could read its own future")
@@ -342,8 +376,27 @@ impl Entry<'_> {
             FileType::Socket | FileType::Fifo => Err(LEADS_OUT),
             _ if self.path == Path::new("anon_inode:[eventfd]") => Ok(Kind::EventCounter),
             _ if self.path == Path::new("anon_inode:[eventpoll]") => Ok(Kind::Epoll),
+            _ if self.path == Path::new("anon_inode:[timerfd]") => Ok(Kind::Timer(Timer::default())),
+            _ if self.path == Path::new("anon_inode:[signalfd]") => {
+                Ok(Kind::Signals(hex_field(&self.info(), "sigmask:").unwrap_or(0)))
+            }
+            _ if field(&self.info(), "\nPid:").is_some_and(|id| id.parse() == Ok(std::process::id())) => {
+                Ok(Kind::OwnProcess)
+            }
             _ => Err("has state in the kernel"),
         }
+    }
+
+    /// For one that is only read, and that is not about another process or a thread, whose ID would change.
+    fn path_of_gauge(&self, options: &Options) -> Option<PathBuf> {
+        let own = self.path.strip_prefix(format!("/proc/{}", std::process::id()));
+        let path = own.map_or_else(|_| self.path.clone(), |rest| Path::new("/proc/self").join(rest));
+        let names_another =
+            path.starts_with("/proc") && path.iter().any(|it| it.to_string_lossy().parse::<u32>().is_ok());
+        // The rest of another machine's text would not follow from what has been read, so it ends there, as a connection does.
+        let is_between_readings = |offset| offset == 0 || options.carries_sockets;
+        let is_fit = self.flags & OFlags::ACCMODE == OFlags::RDONLY && !names_another;
+        (is_fit && tell(borrow(self.number)).is_ok_and(is_between_readings)).then_some(path)
     }
 
     /// For what only the processes of a tree have between them.

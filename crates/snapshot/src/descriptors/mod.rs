@@ -1,10 +1,12 @@
 //! Descriptors are opened again to the same thing under the same number, or else there is no image.
 
 mod channels;
+mod inotify;
 mod inventory;
 mod listings;
 mod reopening;
 mod sockets;
+mod timers;
 
 use std::os::fd::RawFd;
 use std::path::PathBuf;
@@ -12,6 +14,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use self::channels::Watch;
+pub use self::inotify::paths::note_watched;
 pub use self::inventory::{Inventory, are_duplicates, is_same_file};
 pub use self::reopening::Reopened;
 use crate::image::FileId;
@@ -64,4 +67,16 @@ enum Target {
     /// It stands for the process of the tree that had this ID.
     Process(i32),
     Listing(listings::Listing),
+    Watcher(inotify::Instance),
+    /// It is opened with its watcher.
+    Twin,
+    Timer(timers::Timer),
+    /// A `signalfd`, with its mask.
+    Signals(u64),
+    OwnProcess,
+    /// A file in which the kernel describes the machine or the process. It is of the new ones afterwards.
+    Gauge {
+        path: PathBuf,
+        offset: u64,
+    },
 }

@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
@@ -45,6 +46,11 @@ impl Reopened {
         let (mut ends, mut watches) = (BTreeMap::<RawFd, OwnedFd>::new(), Vec::new());
         let mut processes = Vec::new();
         let dud = || open("/dev/null", OFlags::PATH, Mode::empty());
+        for descriptor in descriptors {
+            if let Target::Watcher(instance) = &descriptor.target {
+                ends.extend([descriptor.number, instance.twin].into_iter().zip(instance.open(folder.is_none())?));
+            }
+        }
         for &Descriptor { number, closes_on_exec, flags, ref target } in descriptors {
             let flags = OFlags::from_bits_retain(flags) - OFlags::NOFOLLOW;
             let opened = match target {
@@ -104,6 +110,19 @@ impl Reopened {
                     refill(&writer, true, queued)?;
                     if flags.contains(OFlags::WRONLY) { writer } else { reader }
                 }
+                Target::Watcher(_) | Target::Twin => ends.remove(&number).map_or_else(dud, Ok)?,
+                Target::Timer(timer) => timer.open()?,
+                // SAFETY: the mask is of the size given, and the descriptor is new.
+                Target::Signals(mask) => unsafe {
+                    let arguments = [usize::MAX, sys::address(mask), size_of_val(mask)];
+                    OwnedFd::from_raw_fd(syscall(libc::SYS_signalfd4, arguments)? as RawFd)
+                },
+                Target::OwnProcess => pidfd_open(rustix::process::getpid(), PidfdFlags::empty())?,
+                Target::Gauge { path, offset } => {
+                    let mut opened = File::from(open(path, flags, Mode::empty()).or_else(|_| dud())?);
+                    _ = (*offset != 0).then(|| io::copy(&mut opened, &mut io::sink()));
+                    opened.into()
+                }
                 Target::Epoll(members) => {
                     watches.extend(members.iter().map(|watch| (number, *watch)));
                     epoll::create(epoll::CreateFlags::empty())?
@@ -116,6 +135,11 @@ impl Reopened {
                     | Target::EventCounter { .. }
                     | Target::Socket(_)
                     | Target::EndedPipe { .. }
+                    | Target::Watcher(_)
+                    | Target::Twin
+                    | Target::Timer(_)
+                    | Target::Signals(_)
+                    | Target::OwnProcess
             ) {
                 fcntl_setfl(&opened, flags)?;
             }

@@ -20,6 +20,10 @@ pub fn first(present: i32) -> Option<i32> {
     restored().find(|(_, other)| *other == present).map(|(first, _)| first)
 }
 
+pub fn present(first: i32) -> Option<i32> {
+    restored().find(|(other, _)| *other == first).map(|(_, present)| present)
+}
+
 /// With the last ID and the new one of each thread. It does not allocate.
 pub(super) fn note_restored(threads: impl Iterator<Item = (i32, i32)>) {
     let (mut renamed, mut count) = ([(0, 0); MAX_THREADS + 1], 0);

@@ -210,7 +210,7 @@ fn a_declined_cut_leaves_the_chain_whole_and_a_missing_delta_is_refused() {
         let mut chain = Chain::begin(folder, Tracking::Faults, options());
         let mut count = Box::new(1);
         chain.cut(|| ());
-        let gauge = File::open("/proc/self/stat").unwrap();
+        let gauge = File::open("/proc/thread-self/stat").unwrap();
         *black_box(&mut *count) = 2;
         // SAFETY: nothing is left out.
         let declined = unsafe { chain.cutter.cut(&options(), &[]) }.unwrap_err();

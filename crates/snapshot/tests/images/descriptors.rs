@@ -155,7 +155,7 @@ fn what_cannot_be_opened_again_is_declined_by_name() {
         drop(other_end);
         declines(&{ socket }, "leads out of the process");
         declines(&tempfile::tempfile().unwrap(), "is open for both reading and writing");
-        declines(&File::open("/proc/self/stat").unwrap(), "describes this machine");
+        declines(&File::open("/proc/thread-self/stat").unwrap(), "describes this machine");
         let database = File::options().read(true).write(true).create_new(true).open(folder.join("database")).unwrap();
         declines(&database, "database) is open for both reading and writing");
         database.lock().unwrap();

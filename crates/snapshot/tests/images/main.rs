@@ -5,6 +5,7 @@
 mod cuts;
 mod descriptors;
 mod format;
+mod kernel_objects;
 mod memory;
 mod sockets;
 mod support;
