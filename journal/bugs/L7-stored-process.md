@@ -24,9 +24,26 @@ The test is `c_keeps_old_pid.py`. Each such call of a restored process compares 
 
 [The net](../the-net.md) puts the present PID in the place of a former one in each system call that takes one, or a path under `/proc`, however the call is made.
 
-## Still open
+## A library that took its process for a fork
 
-A library that compares it with `getpid` takes its process for a fork. And it is stale as a command's bare number: `command_is_given_old_pid.py`. Only a privileged process can choose its PID, which may be taken on the next machine.
+ZeroMQ's `send` is silently skipped in what it takes for a fork, so it hung. OpenTelemetry dropped its queue and started a second thread. Three libraries had each been given a repair of their own.
 
-No engine can mend the general case. The kept number is plain memory, and on the next machine it may belong to a process that the actor also has dealings with. A `kill` of that number is then the same system call
-whichever is meant.
+- **Native code is told the IDs that it began with** by `getpid`, `gettid` and a fork's `getppid`, however it asks (`crates/python/src/noise/kept_ids.rs`). Threads' old IDs now work in system calls and under `/proc` too.
+  The C library's own calls are told the truth, since it compares that with the senders of signals. A child of `fork` that is given the old number makes way for another.
+- **A library that has drawn keys from the kernel is told the truth too.** OpenSSL seeds itself afresh only if the PID changes, and would otherwise use a lost attempt's keys again.
+- **A Python library is told the present number, as an `int` that equals all the earlier ones** (`_worker/inputs/pids.py`).
+  To record what a package is told was tried. Weights & Biases names a file by its PID, and its replay was then given the dead service's address from that file.
+  To give it the old number for good was not built: `filelock` writes it to a lock file, and other processes would have broken that lock.
+
+The repairs for numexpr, `multiprocessing` and Weights & Biases are gone. The tests are `tests/recovery/test_ids.py` and `fork_is_given_old_pid.py`.
+
+**A wrong guess.** OpenTelemetry still hung. Its thread's append was waiting for a cut, the cut for an image, and the image's writer, as it asked other machines, for that append. The writer's calls now wait for nothing.
+
+## What no engine can mend
+
+After a recovery the process has the number N, where it had O, and O may belong to another process of that machine. Only a namespace could keep O, and outside that it is just as stale.
+
+1. **A number that is asked for afterwards.** One program writes `os.getpid()` to a file, and another process signals that: it needs N. A second program runs the same instructions, and the other process
+   compares the file with one from before: it needs O. The job is the same in both, so no engine can serve both. Upwell gives Python N, on which its users rely in order to kill a worker, and native code O.
+2. **A number that was kept, and is handed to another program.** `prog 4711` may mean the job's PID, a count, or the stranger that has 4711 now. The call is the same for each, so whatever an engine passes is wrong for one.
+   Upwell replaces it only where it can be nothing but a PID: after `/proc/`, `--pid`, `--parent`, or the `-p` of `ps` and its kin.

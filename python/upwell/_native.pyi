@@ -788,6 +788,9 @@ class Noise:
         """While it does, the listener for updates hears of each file that native code closes, locks or removes."""
 
     @staticmethod
+    def watch_thread_ids(counts: Callable[[str], bool], listener: Callable[[], object]) -> None:
+        """`listener` is called whenever code in a file that `counts` asks for one of its thread's IDs."""
+    @staticmethod
     def present_child(known: int) -> int:
         """The PID of the restored descendant that had this one, or else the same."""
     @staticmethod
@@ -848,6 +851,9 @@ class Noise:
     def note_image() -> None:
         """A replay will begin here: with the same addresses, and past where any file was begun afresh."""
 
+    @staticmethod
+    def note_writer_of_image() -> None:
+        """Nothing is saved or awaited ahead of this thread's calls."""
     @staticmethod
     def forget_images() -> None:
         """A replay may begin without them."""

@@ -237,7 +237,7 @@ def test_an_actor_is_saved_with_its_replies_again_once_its_child_has_closed_what
         self.shell.stdout.readline()
 
     keeper = Keeper.remote("Command", tmp_path)
-    get(keeper.__ray_call__.remote(tell, "exec 5< /proc/meminfo"))
+    get(keeper.__ray_call__.remote(tell, "exec 5< /proc/thread-self/stat"))
     get(keeper.__ray_call__.remote(tell, "exec 5<&-"))
     diary = step(keeper, [])
     kill_process_of(keeper, tmp_path)

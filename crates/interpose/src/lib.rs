@@ -13,6 +13,7 @@
 //! Clocks are read with no system call. Native code's readings are [recorded](set_clock_recorder) instead.
 
 mod hooks;
+mod identity;
 #[cfg_attr(all(target_arch = "x86_64", target_env = "gnu"), path = "x86_64/mod.rs")]
 #[cfg_attr(not(all(target_arch = "x86_64", target_env = "gnu")), path = "unsupported.rs")]
 mod platform;
@@ -24,6 +25,7 @@ pub use self::hooks::{
     Children, Interpreter, Observer, Reading, Rewriter, Verdict, set_children, set_clock_recorder, set_interpreter,
     set_lease, set_memory_watcher, set_observer, set_output_gate, set_rewriter,
 };
+pub use self::identity::set_identifier;
 pub use self::platform::{
     POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, await_tracer, disarm, exempt, has_postponed_signals,
     is_accounted_for, is_claimed, is_in_handler, is_installed, is_rewritten, is_unknown, is_up, mark_as_closed,

@@ -117,7 +117,10 @@ fn keep_event_loops_running(py: Python, old_process: u32) {
         process: u32,
     }
 
-    if py.version_info() >= (3, 12) {
+    // SAFETY: the C library has such a function. In a worker a stand-in has its place, which gives the PID that it always has.
+    let getpid: extern "C" fn() -> u32 =
+        unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"getpid".as_ptr())) };
+    if py.version_info() >= (3, 12) || getpid() != std::process::id() {
         return;
     }
     // SAFETY: with the interpreter's lock, these versions let a thread take another's state for a moment, and remove

@@ -1,6 +1,4 @@
-# Bug R803: open, now and then.
-# Symptom: "got False, expected True"
-# Symptom: "ActorDiedError"
+# Bug R803: fixed.
 """An actor watches a folder by inotify, and its worker is killed. It goes on, but is told of no file any more.
 It should see the next one."""
 

@@ -1,5 +1,4 @@
-# Bug R805: open, now and then.
-# Symptom: "ActorDiedError"
+# Bug R805: fixed.
 """A library writes its thread's ID to a file and looks for it there, as Optuna's journal does. A replay on another
 node has another ID, but reads the file as it was, and so the actor dies. It should find its own line."""
 

@@ -17,6 +17,7 @@ struct Row {
 }
 
 const NUMBERS: usize = 512;
+const IOPRIO_OF_PROCESS: c_int = 1;
 
 macro_rules! table {
     ($($effect:ident, $names_file:literal: $($call:ident)*;)*) => {{
@@ -137,8 +138,12 @@ impl Syscall {
             | SYS_sched_setattr
             | SYS_sched_rr_get_interval
             | SYS_move_pages
+            | SYS_get_robust_list
             | SYS_migrate_pages => &[0],
-            SYS_tgkill | SYS_rt_tgsigqueueinfo | SYS_setpgid => &[0, 1],
+            SYS_tgkill | SYS_rt_tgsigqueueinfo | SYS_setpgid | SYS_kcmp => &[0, 1],
+            SYS_perf_event_open => &[1],
+            SYS_ioprio_get | SYS_ioprio_set if self.arguments[0] as c_int == IOPRIO_OF_PROCESS => &[1],
+            SYS_fcntl if self.arguments[1] as c_int == F_SETOWN => &[2],
             SYS_getpriority | SYS_setpriority if self.arguments[0] as c_int == PRIO_PROCESS as c_int => &[1],
             _ => &[],
         }

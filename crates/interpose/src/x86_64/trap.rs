@@ -77,6 +77,11 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
             signals::before_return(stack);
             return Outcome::Stub(stubs::for_return_from_signal(), 0);
         }
+        libc::SYS_getpid | libc::SYS_getppid | libc::SYS_gettid
+            if !super::libraries::is_c_librarys_own(call.caller) =>
+        {
+            crate::identity::IDENTIFIER.get().map(|answer| answer(call))
+        }
         libc::SYS_rt_sigprocmask => signals::set_mask(call, context),
         libc::SYS_rt_sigaction => signals::set_action(call),
         libc::SYS_sigaltstack if !signals::leaves_room(call, context) => return Outcome::Escape,

@@ -5,8 +5,9 @@
 //!
 //! A library may make these calls in a signal's handler or in its allocator, so they are only noted, without a lock.
 
-use std::ffi::{CStr, c_int, c_long, c_void};
+use std::ffi::{CStr, OsStr, c_int, c_long, c_void};
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 
@@ -62,6 +63,7 @@ pub enum Function {
     Semaphore,
     Kill,
     Raise,
+    Watch,
     /// One whose every call is a draw.
     Generator,
 }
@@ -110,6 +112,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         }
         Function::Open | Function::OpenStream => _ = former_pids::translate_path(&mut arguments[0]),
         Function::OpenAt => _ = former_pids::translate_path(&mut arguments[1]),
+        Function::Watch if !upwell_interpose::is_up() => return note_watch(arguments[1]),
         Function::Raise => return acts::handle_own_signal(arguments[0] as c_int),
         _ => {}
     }
@@ -165,6 +168,7 @@ pub fn rewrite(call: &mut Syscall, buffer: &mut [u8]) {
     crate::restored_threads::wait_unless_in_python();
     former_pids::translate(call, buffer);
     let function = match call.number {
+        libc::SYS_inotify_add_watch => return note_watch(call.arguments[1]),
         libc::SYS_close => Function::Close,
         libc::SYS_close_range => Function::CloseRange,
         #[cfg(target_arch = "x86_64")]
@@ -172,6 +176,14 @@ pub fn rewrite(call: &mut Syscall, buffer: &mut [u8]) {
         _ => return,
     };
     spare_engines_descriptors(function, &mut call.arguments);
+}
+
+fn note_watch(argument: usize) {
+    let mut path = [0; libc::PATH_MAX as usize];
+    let length = upwell_interpose::read_memory(argument, &mut path);
+    if let Ok(path) = CStr::from_bytes_until_nul(&path[..length]) {
+        upwell_snapshot::note_watched(OsStr::from_bytes(path.to_bytes()).as_ref());
+    }
 }
 
 fn spare_engines_descriptors(function: Function, arguments: &mut [usize; 6]) {
@@ -219,8 +231,6 @@ pub fn take() -> (bool, bool) {
     if !HAS_NEWS.swap(false, Relaxed) {
         return (false, false);
     }
-    let callers = || CALLERS.iter().take_while(|it| it.address.load(Relaxed) != 0).filter(|it| it.library().is_some());
-    let has_pool = |library| callers().any(|it| it.library() == library && it.deeds.load(Relaxed) & MAY_HAVE_POOL != 0);
     let (mut has_updated, mut has_drawn) = (false, false);
     for caller in callers() {
         let deeds = caller.deeds.fetch_and(MAY_HAVE_POOL, Relaxed);
@@ -228,6 +238,19 @@ pub fn take() -> (bool, bool) {
         has_drawn |= deeds & DREW != 0 || (deeds & ASKED_PID != 0 && has_pool(caller.library()));
     }
     (has_updated || has_drawn, has_drawn)
+}
+
+/// For a restored process. A pool is seeded afresh only if the PID changes, and must not give a lost attempt's keys again.
+pub fn reseed_pools() {
+    callers().filter(|it| has_pool(it.library())).for_each(|it| super::kept_ids::inform(it.address.load(Relaxed)));
+}
+
+fn callers() -> impl Iterator<Item = &'static Caller> {
+    CALLERS.iter().take_while(|it| it.address.load(Relaxed) != 0).filter(|it| it.library().is_some())
+}
+
+fn has_pool(library: Option<usize>) -> bool {
+    callers().any(|it| it.library() == library && it.deeds.load(Relaxed) & MAY_HAVE_POOL != 0)
 }
 
 impl Caller {

@@ -9,6 +9,7 @@ pub mod excuses;
 mod former_pids;
 pub mod guard;
 mod ids;
+mod kept_ids;
 mod net;
 pub mod output_gate;
 mod pipes;
@@ -52,6 +53,8 @@ static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
 
 thread_local! {
     static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
+    /// Its calls are no outputs of the job's. If they waited for appends, those would wait for a cut, and that for its image.
+    static WRITES_IMAGE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// For a call or a kill.
@@ -98,6 +101,9 @@ fn digest_without_addresses(payload: &Outgoing) -> Digest {
 
 /// For the arguments of a call, or an item. The process may be a restored one when this returns.
 pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
+    if WRITES_IMAGE.get() {
+        return Ok(());
+    }
     crate::files::await_appends();
     look_at(payload);
     Noise::look_at_threads(payload.py())?;
@@ -118,8 +124,9 @@ pub struct Noise;
 #[pymethods]
 impl Noise {
     #[staticmethod]
-    fn watch() {
+    fn watch(py: Python) -> PyResult<()> {
         draws::watch();
+        kept_ids::install(py)
     }
 
     #[staticmethod]
@@ -196,6 +203,11 @@ impl Noise {
     #[staticmethod]
     fn watch_id(is_users: Bound<PyAny>) -> PyResult<()> {
         ids::watch(is_users)
+    }
+
+    #[staticmethod]
+    fn watch_thread_ids(counts: &Bound<PyAny>, listener: Py<PyAny>) -> PyResult<()> {
+        ids::watch_threads(counts, listener)
     }
 
     #[staticmethod]
@@ -334,6 +346,11 @@ impl Noise {
         (!is_noted()).then(output_gate::take_draw);
         crate::files::handle_image(!is_noted());
         SHOWN.lock().values_mut().for_each(|is_saved| *is_saved = true);
+    }
+
+    #[staticmethod]
+    fn note_writer_of_image() {
+        WRITES_IMAGE.set(true);
     }
 
     #[staticmethod]

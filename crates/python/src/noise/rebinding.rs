@@ -9,8 +9,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{mem, ptr, slice};
 
-use super::child_waits;
 use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
+use super::{child_waits, kept_ids};
 use crate::files::shared_mutexes;
 
 const C: &CStr = c"libc.so.6";
@@ -62,8 +62,18 @@ macro_rules! replacement {
     };
 }
 
+#[unsafe(naked)]
+extern "C" fn getpid() {
+    std::arch::naked_asm!("mov rdi, [rsp]", "jmp {}", sym kept_ids::getpid)
+}
+
+#[unsafe(naked)]
+extern "C" fn getppid() {
+    std::arch::naked_asm!("mov rdi, [rsp]", "jmp {}", sym kept_ids::getppid)
+}
+
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 57] = [
+static STUBS: [Stub; 61] = [
     replacement!(c"pthread_mutex_lock", shared_mutexes::enter::<0>, shared_mutexes::REAL[0]),
     replacement!(c"pthread_mutex_trylock", shared_mutexes::enter::<1>, shared_mutexes::REAL[1]),
     replacement!(c"pthread_mutex_timedlock", shared_mutexes::enter::<2>, shared_mutexes::REAL[2]),
@@ -77,7 +87,10 @@ static STUBS: [Stub; 57] = [
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
-    stub!(C, c"getpid", GetPid),
+    replacement!(c"getpid", getpid),
+    replacement!(c"getppid", getppid),
+    replacement!(c"gettid", kept_ids::gettid),
+    replacement!(c"fork", kept_ids::fork, kept_ids::FORK),
     stub!(C, c"open", Open),
     stub!(C, c"fopen", OpenStream),
     stub!(C, c"__open_2", Open),
@@ -117,6 +130,7 @@ static STUBS: [Stub; 57] = [
     stub!(C, c"sem_getvalue", Semaphore),
     stub!(C, c"kill", Kill),
     stub!(C, c"raise", Raise),
+    stub!(C, c"inotify_add_watch", Watch),
     stub!(C, c"arc4random", Generator),
     stub!(C, c"arc4random_buf", Generator),
     stub!(C, c"arc4random_uniform", Generator),

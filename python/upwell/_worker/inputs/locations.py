@@ -13,7 +13,7 @@ from typing import Any
 from upwell._native import Noise, Recorder
 from upwell._recording import locate, told
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import addresses, datagrams, outside, owned, sites, sockets
+from upwell._worker.inputs import addresses, datagrams, outside, owned, pids, sites, sockets, thread_ids
 
 _SOURCES = {"os": ("getpid", "getppid"), "socket": ("gethostname", "getfqdn"), "platform": ("node",)}
 _SCHEDULING = "getaffinity setaffinity getparam setparam getscheduler setscheduler rr_get_interval"
@@ -26,7 +26,8 @@ _TAKE_A_PID: dict[str, dict[str, tuple[int, ...]]] = {
 """Which arguments of each function are PIDs."""
 _WATCHERS = "ps|top|lsof|pidstat|pstree|taskset|renice|ionice|chrt|prlimit|py-spy"
 _AS_AN_OPTION = rf"\b(?:{_WATCHERS})(?:[ \0][^|;&\n]*?)?[ \0](?:-c?p|--pid)[ \0=]*"
-_IN_A_COMMAND = re.compile(rf"""((?<![^\s\0'"<>=(])/proc/|{_AS_AN_OPTION})(\d+)\b""")
+_AS_A_PARENT = r"[ \0]--?(?:p?pid|parent(?:[-_]pid)?)[ \0=]"
+_IN_A_COMMAND = re.compile(rf"""((?<![^\s\0'"<>=(])/proc/|{_AS_AN_OPTION}|{_AS_A_PARENT})(\d+)\b""")
 _OF_A_PROCESS = re.compile(r"^/proc/(\d+)(?=/|$)")
 
 _real_pid, _real_parent, _real_host, _real_address = os.getpid, os.getppid, socket.gethostname, socket.gethostbyname
@@ -41,6 +42,7 @@ def install() -> None:
         for name, places in functions.items():
             when_imported(module, functools.partial(_translate_pids, name, places))
     when_imported("psutil", _translate_process)
+    thread_ids.install()
     _record_own_address()
     _translate_bound_host()
 
@@ -48,11 +50,13 @@ def install() -> None:
 def note_former_pid(pid: int) -> None:
     """Of the process that this one is an image of. A library may have kept it."""
     told.setdefault(("getpid", pid), pid)
+    pids.note_earlier(pid)
 
 
 def present_pid(pid: Any) -> Any:
-    if not told or type(pid) is not int:
+    if not told or not isinstance(pid, int):
         return pid
+    pid = int(pid)
     if pid.bit_length() < 32 and (child := Noise.present_child(pid)) != pid:
         return child
     return _real_pid() if ("getpid", pid) in told else _real_parent() if ("getppid", pid) in told else pid
@@ -80,9 +84,11 @@ def _record(name: str, module: Any) -> None:
 
     def tell(*args: Any, **keywords: Any) -> Any:
         frame = sys._getframe().f_back
-        if args or keywords or not frame or not sites.is_by(frame, sites.Author.USER):
+        if args or keywords or not frame:
             return real(*args, **keywords)
-        return locate(name, sites.at(frame, name, depth=1), real)
+        if (author := sites.author_of(frame.f_code.co_filename)) is sites.Author.USER:
+            return locate(name, sites.at(frame, name, depth=1), real)
+        return pids.for_library() if name == "getpid" and author is not sites.Author.ENGINE else real()
 
     sites.replace(module, name, tell)
 

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import dis
 import enum
 import functools
 import os
 import sys
-from types import FrameType, FunctionType
+from types import CodeType, FrameType, FunctionType
 from typing import Any
 
 from upwell._native import Recorder, StandIn
@@ -63,6 +64,24 @@ def is_importing(frame: FrameType | None) -> bool:
     while frame and not frame.f_code.co_filename.startswith(_IMPORTER):
         importee, frame = frame, frame.f_back
     return frame is not None and importee is not None and not is_by(importee, Author.USER)
+
+
+def only_compares(frame: FrameType) -> bool:
+    """Whether the result of the call that it is making is only compared, at once or by way of a local variable."""
+    return _is_compared(frame.f_code, frame.f_lasti)
+
+
+@functools.lru_cache(4096)
+def _is_compared(code: CodeType, call_offset: int) -> bool:
+    steps = list(dis.get_instructions(code))
+
+    def user_of(offset: int) -> dis.Instruction:
+        return next((it for it in steps if it.offset > offset and not it.opname.startswith("LOAD_")), steps[-1])
+
+    if (first := user_of(call_offset)).opname != "STORE_FAST":
+        return first.opname == "COMPARE_OP"
+    loads = (it for it in steps if "LOAD_FAST" in it.opname and first.argval in it.argrepr.split(", "))
+    return all(user_of(it.offset).opname == "COMPARE_OP" for it in loads)
 
 
 def at(frame: FrameType | None, *what: object, depth: int = _FRAMES_IN_SITE) -> int:

@@ -33,7 +33,6 @@ from upwell._worker.leftovers import Forks
 from upwell._worker.snapshots import headers, memory, references, restoring, sealing, signals, substitutes
 from upwell._worker.snapshots.held_files import HeldFiles
 from upwell._worker.snapshots.obstacles import Obstacles
-from upwell._worker.snapshots.own_process import tell_multiprocessing
 from upwell._worker.snapshots.servers import Servers
 from upwell._worker.snapshots.writing import CHAIN_TAG, Declined, Header
 
@@ -259,8 +258,6 @@ class Cuts:
     def _cut(self, has_chain: bool) -> None:
         changes = self.gate.changes
         self._check_leave()
-        if "numexpr" in sys.modules:
-            raise _LeftToHistory("numexpr would take a restored process for a fork")
         # A replay would start its children again, and they would repeat their changes to files.
         self._is_reserve = self._prefers_replay(changes) and not ChildChanges.has_any()
         subject = (
@@ -419,7 +416,6 @@ class Cuts:
                 process.actor.recovered = True
             process.cuts_tried += 1
             outside.restores += 1
-            tell_multiprocessing(pid)
             locations.note_former_pid(pid)
             Noise.note_former_pid(pid)
             _native.continue_cpu_clocks(process_ns, thread_ns)

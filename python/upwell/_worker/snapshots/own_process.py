@@ -19,8 +19,6 @@ class OwnProcess:
     def after_snapshot(self, *, is_restored: bool) -> None:
         if is_restored:
             self._tell_psutil()
-            tell_multiprocessing(self._pid)
-            self._tell_wandb()
 
     def _tell_psutil(self) -> None:
         """It knows a process by its PID and the time when that began."""
@@ -32,26 +30,3 @@ class OwnProcess:
             ) != known or known == self._pid:
                 with contextlib.suppress(sys.modules["psutil"].Error):  # A child may have ended since.
                     vars(kept).update(vars(kind(present)), _hash=vars(kept).get("_hash"))  # It may be a key.
-
-    def _tell_wandb(self) -> None:
-        """It would take this process for a fork, and refuse to use its loop, whose thread has come back too."""
-        kind = getattr(sys.modules.get("wandb.sdk.lib.asyncio_manager"), "AsyncioManager", None)
-        for kept in gc.get_referrers(kind) if kind else ():
-            if type(kept) is kind:
-                vars(kept).update(
-                    {name: os.getpid() for name, it in vars(kept).items() if "pid" in name and it == self._pid}
-                )
-
-
-def tell_multiprocessing(former_pid: int) -> None:
-    """It would take this process for a fork, which may neither join those children nor clean up after them."""
-    if util := sys.modules.get("multiprocessing.util"):
-        heap = sys.modules.get("multiprocessing.heap")
-        for owner, name in (
-            (util.process._dangling.copy(), "_parent_pid"),
-            (util._finalizer_registry.copy().values(), "_pid"),
-            ([wrapper._heap] if (wrapper := getattr(heap, "BufferWrapper", None)) else [], "_lastpid"),
-        ):
-            for kept in owner:
-                if getattr(kept, name) == former_pid:
-                    setattr(kept, name, os.getpid())

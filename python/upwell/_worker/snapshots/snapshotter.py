@@ -31,6 +31,7 @@ from upwell._worker.inputs import (
     locations,
     made,
     native_reads,
+    thread_ids,
     wandb_runs,
 )
 from upwell._worker.overlap.frames import NotAtRestError
@@ -43,7 +44,6 @@ from upwell._worker.snapshots.machines import Needs
 from upwell._worker.snapshots.open_files import OpenFiles
 from upwell._worker.snapshots.own_process import OwnProcess
 from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s, sleep_while
-from upwell._worker.snapshots.pools import Pools
 from upwell._worker.snapshots.shared_files import SharedFiles
 from upwell._worker.snapshots.writing import Declined, Forked, Header, Writing
 
@@ -94,7 +94,7 @@ class Snapshotter:
         self.locked_files = LockedFiles()
         self._scratch = scratch.Candidates()
         self._large_inputs = substitutes.LargeInputs()
-        at_rest = self.open_files, SharedFiles(self.locked_files), self.locked_files, self._large_inputs, Pools()
+        at_rest = self.open_files, SharedFiles(self.locked_files), self.locked_files, self._large_inputs
         process.snapshot_hooks += *at_rest, Limits(), OwnProcess()
         self.cuts = Cuts(session, self.obstacle, at_rest)
         if self.capturer.saves:
@@ -103,7 +103,7 @@ class Snapshotter:
             changes.before_removal = self._take_before_removal
             conversations.after_unlogged = self._save_soon
             commands.after_exit = self._consider_lost_files
-            commands.save_soon = self._save_soon
+            commands.save_soon = thread_ids.save_soon = self._save_soon
             Noise.ahead_of_outputs(self._take_for_noise)
             Noise.after_threads(self._consider_threads)
             Noise.after_updates(self._consider_update)
@@ -590,6 +590,7 @@ class Snapshotter:
     ) -> None:
         """`holdings` keeps all that the image refers to alive meanwhile."""
         self._performer.act_for(NO_STEP)  # So its requests enter no history.
+        Noise.note_writer_of_image()
         Noise.set_ignored(True)  # Nor do they wait for appends, whose cut waits for this image.
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:

@@ -1,0 +1,49 @@
+"""A library takes a new PID for a fork, and then drops its threads and its connections, which a restore brings back.
+
+It may also hand the number to others, so it must be told the truth. It is given one that equals all that came before.
+"""
+
+from __future__ import annotations
+
+import os
+from posix import getpid
+from typing import Any
+
+_earlier: set[int] = set()
+"""All the numbers that have stood for this process, once it has been restored."""
+
+
+class _Pid(int):
+    others: set[int]
+    """A fork's copy still stands for its parent."""
+
+    def __eq__(self, other: object) -> bool:
+        return int(other) in self.others if isinstance(other, int) else NotImplemented
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    __hash__ = int.__hash__
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return int, (int(self),)
+
+
+def note_earlier(pid: int) -> None:
+    _earlier.update((pid, getpid()))
+
+
+def for_library() -> int:
+    if not _earlier:
+        return getpid()
+    lasting = _Pid(getpid())
+    lasting.others = _earlier
+    return lasting
+
+
+def _forget() -> None:
+    global _earlier
+    _earlier = set()
+
+
+os.register_at_fork(after_in_child=_forget)
