@@ -378,7 +378,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call. **Still open, in whole or in part.**
 - [R803](bugs/R803-restored-watch-sees-no-file.md): a recovered job's inotify is silent. **Still open, in whole or in part.**
 - [R804](bugs/R804-race-in-a-librarys-pool.md): a race in Dask's threads or under uvloop kills its actor. **Still open, in whole or in part.**
-- [R805](bugs/R805-threads-id-differs.md): a library's thread ID differs on the next node. **Still open, in whole or in part.**
+- [R805](bugs/R805-threads-id-differs.md): a library's thread ID differs on the next node.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.
