@@ -86,6 +86,8 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
         libc::SYS_rt_sigaction => signals::set_action(call),
         libc::SYS_sigaltstack if !signals::leaves_room(call, context) => return Outcome::Escape,
         libc::SYS_prctl if call.arguments[0] as u32 as usize == SET_DISPATCH => return Outcome::Escape,
+        // Nothing sees what a ring does, and no image holds one. Libraries do without, as they must in most containers.
+        libc::SYS_io_uring_setup if !call.is_claimed => Some(-libc::ENOSYS as i64),
         _ => None,
     };
     if let Some(result) = answer {
