@@ -51,6 +51,10 @@ pub fn take_draw() -> bool {
 /// For a call that nothing logs.
 pub fn hold(call: &Syscall, output: Output) {
     let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
+    // Every process that went on from a cut just here would end at once.
+    if signals_itself(call) && Gate(session).is_armed() {
+        return;
+    }
     let may_cut = !upwell_interpose::is_in_handler();
     may_cut.then(|| super::servers::hold(call));
     if output == Output::Lasting && may_cut && take_draw() && !files::cover_draw() {
@@ -65,6 +69,10 @@ pub fn hold(call: &Syscall, output: Output) {
             Worker(session).await_saved_past(&cutting::InSyscall);
         }
     }
+}
+
+fn signals_itself(call: &Syscall) -> bool {
+    [libc::SYS_kill, libc::SYS_tgkill].contains(&call.number) && call.arguments[0] as u32 == std::process::id()
 }
 
 /// Ahead of the save of a change that is logged. After a draw, that save is made to take a cut along.

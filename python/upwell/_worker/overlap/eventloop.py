@@ -219,7 +219,7 @@ class Acting(Coroutine[Any, Any, Any]):
         if call and call.halt and self._ends_with(call, call.halt):
             method, argument = self.coroutine.throw, asyncio.CancelledError()
         if call is None or call.is_over:
-            self._call = None
+            self._call = call if call and call.halt else None
             if maps.paths and not loop.strand.resume:
                 maps.overlapping.look(loop.strand.point, is_coroutine=True)
             return method(argument)
