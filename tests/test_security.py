@@ -48,7 +48,7 @@ def listeners(pid):
 
 
 def local_socket(pid):
-    (name,) = {it.laddr for it in psutil.Process(pid).net_connections("unix") if it.laddr}
+    (name,) = {it.laddr for it in psutil.Process(pid).net_connections("unix") if it.laddr and "-keys" not in it.laddr}
     return name.removeprefix("@")
 
 

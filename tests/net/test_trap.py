@@ -18,7 +18,8 @@ native = ctypes.CDLL(sys.argv[1])
 native.raw.argtypes = ctypes.c_long, ctypes.c_char_p, ctypes.c_long, ctypes.c_long
 Noise.prepare_net([sys.prefix + "/lib", sys.base_prefix + "/lib"])
 Noise.start_net()
-Noise.after_threads((threads := []).append)
+threads = []
+Noise.after_threads(lambda *_: threads.append(None))
 
 def take():
     is_noisy = Noise.take_at_reply() or bool(threads)

@@ -53,7 +53,7 @@ class CheckpointPolicy:
         """Whether a replay of the step might not come to the same state."""
         needs_pickle = run.kind == "constructor" and actor.is_due_at_birth(run)
         is_noisy, locked = _is_noisy(actor), self._snapshots.locked_files
-        if is_noisy and (actor.background or self._snapshots.cuts.cover_outputs()):
+        if is_noisy and (not actor.has_images_with_replies() or self._snapshots.cuts.cover_outputs()):
             self._snapshots.cuts.begin(is_needed=True)
         return bool(
             needs_pickle

@@ -206,7 +206,7 @@ class Worker:
                     self.snapshots.cuts.task = run
                     _take_races()
                     if run.replaying:
-                        if races.has_waiters:
+                        if races.waiters:
                             races.note_waiters()
                         unwinding.begin(self._performer, run)
                 else:

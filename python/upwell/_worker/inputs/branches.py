@@ -106,8 +106,11 @@ def _follow_threads() -> None:
             branches[id(self)], vars(self)["upwell_step"] = branch, branch.step
             locks.begin(sys._getframe(1))
             appends.note_thread()
-        if not races.is_harmless(self):
-            preludes[id(self)] = races.prelude(sys._getframe().f_back, is_daemon=self.daemon)
+        starter = sys._getframe(1)
+        if isinstance(self, threading.Timer) and races.is_librarys(starter):  # Most are cancelled, as JAX's is.
+            self.function = functools.partial(_run_thread, races.begin_late, self.function)
+        elif not races.is_harmless(self):
+            preludes[id(self)] = races.prelude(starter, is_daemon=self.daemon)
         try:
             real_start(self)
         finally:

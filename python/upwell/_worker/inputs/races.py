@@ -31,7 +31,7 @@ class _Here(threading.local):
 
 
 _here = _Here()
-has_waiters = False
+waiters: set[int] = set()
 
 
 def install() -> None:
@@ -55,13 +55,10 @@ def is_harmless(thread: threading.Thread) -> bool:
 
 def prelude(starter: FrameType | None, *, is_daemon: bool) -> Callable[[], None] | None:
     """What a thread that is being started must do first, if anything. It must then call `end_thread` last."""
-    global has_waiters
     if not _is_programs():
         return None
     is_traced = threading.gettrace() or threading.getprofile()
     if is_daemon and process.actor is None and starter and sites.is_by(starter, Author.USER) and not is_traced:
-        has_waiters = True
-        note_waiters()
         return _Trial().begin
     Races.note()
     return _begin_racer
@@ -73,9 +70,22 @@ def note_waiters() -> None:
         Performer(attached().session).report_read_afresh()
 
 
+def is_librarys(starter: FrameType) -> bool:
+    while starter.f_back and sites.is_by(starter, Author.ENGINE):
+        starter = starter.f_back
+    return sites.is_by(starter, Author.PACKAGE)
+
+
+def begin_late() -> None:
+    """For a thread that has only waited so far."""
+    Races.note()
+    _begin_racer()
+
+
 def end_thread() -> None:
     sys.settrace(None)
     sys.setprofile(None)
+    waiters.discard(threading.get_ident())
     Races.end_thread()
 
 
@@ -101,7 +111,11 @@ class _Trial:
             return self._look
         sys.settrace(None)
         sys.setprofile(None)
-        return Races.begin_waiter() if is_waiter else Races.follow_thread()
+        if not is_waiter:
+            return Races.follow_thread()
+        waiters.add(threading.get_ident())
+        note_waiters()
+        return Races.begin_waiter()
 
     def _is_idle(self, frame: FrameType, event: str, callee: Any) -> bool:
         if not sites.is_by(frame, Author.USER):

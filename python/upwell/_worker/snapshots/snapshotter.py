@@ -293,8 +293,8 @@ class Snapshotter:
         is_main = threading.get_ident() == threading.main_thread().ident
         if self._is_capturing and is_main:
             return None
-        if task and _recording.step_with_unrecorded == task.id:
-            if task.replaying and Recorder.is_replaying():
+        if task and (_recording.step_with_unrecorded == task.id or self.obstacle() == _TURNED_OFF):
+            if task.replaying and Recorder.is_replaying() and (self.obstacle() or Noise.may_have_secrets()):
                 self._performer.report_read_afresh()
             return self.cuts.begin()
         if not is_main or (actor and actor.background):
@@ -303,6 +303,8 @@ class Snapshotter:
             return None
         if self.obstacle() or Recorder.is_replaying():
             return None
+        if self.cuts.cover_outputs():
+            return self.cuts.begin(is_needed=True)
         if time.monotonic() < self._noise_waits_until_s or (actor and not actor.has_images_with_replies()):
             return self.cuts.begin()
         if is_task_or_script() and Noise.may_have_secrets():
