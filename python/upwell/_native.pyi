@@ -81,7 +81,11 @@ class Leftovers:
     @staticmethod
     def release_all_but(commands: list[int]) -> None: ...
     @staticmethod
-    def is_tree_whole(is_thorough: bool) -> bool: ...
+    def release_orphans_but(commands: list[int]) -> None:
+        """As `release_all_but`, of those that no longer descend from this worker."""
+
+    @staticmethod
+    def is_tree_whole() -> bool: ...
     @staticmethod
     def mark_restored(known_pid: int, number: int) -> None: ...
     @staticmethod
@@ -468,8 +472,13 @@ class ChildChanges:
     """What the job's descendants do to files. Each change waits for a cut."""
 
     @staticmethod
-    def install(launch: list[str]) -> None:
-        """For the template. The command is one that calls `supervise`."""
+    def install(launch: list[str], listener: Callable[[bool], None]) -> None:
+        """For the template. The command is one that calls `supervise`. The listener is called on a thread of its own,
+        ahead of a change, with whether that may be a repeat by children that have come from an older snapshot."""
+
+    @staticmethod
+    def listen_for_change() -> None:
+        """The listener is to be told of the next."""
 
     @staticmethod
     def supervise() -> None: ...
@@ -481,6 +490,14 @@ class ChildChanges:
     def are_caught() -> bool: ...
     @staticmethod
     def has_any() -> bool: ...
+    @staticmethod
+    def have_connected() -> bool:
+        """Whether any has reached a server."""
+
+    @staticmethod
+    def set_scratch_token(token: int | None) -> None:
+        """Of the command that is about to be the job's only child, as logged. None once its end is logged too."""
+
     @staticmethod
     def expect_displacement() -> None:
         """The job's children from now on will follow its files, if those are displaced."""

@@ -115,6 +115,8 @@ class _Stream:
         self.descriptor, self._driver = descriptor, driver
         self.pieces: list[ObjectRef[bytes]] = []
         self.relayed_bytes = self.streamed_bytes = self.kept_from = self.events = 0
+        self._is_pipe_carried = False
+        """By the last snapshot, since children write to it too."""
         self.divert(b"")
 
     @property
@@ -131,6 +133,8 @@ class _Stream:
             self.kept_from = file.seek(self.saved_bytes)
             file.write(rest)
             file.truncate()
+        if self._is_pipe_carried:
+            return
         self.pipe, writing = os.pipe()
         os.set_blocking(self.pipe, False)
         os.dup2(writing, self.descriptor)
@@ -138,12 +142,17 @@ class _Stream:
 
     def divert_again(self, rest: bytes) -> None:
         """In a restored process."""
-        os.close(self.pipe)
+        if not self._is_pipe_carried:
+            os.close(self.pipe)
         os.close(self.file)
         self.divert(rest)
 
     def descriptors(self) -> list[int]:
-        return [self.descriptor, self.pipe, self.file]
+        """Those that a snapshot is to leave out."""
+        from upwell._worker import leftovers
+
+        self._is_pipe_carried = leftovers.has_children()
+        return [self.file] if self._is_pipe_carried else [self.descriptor, self.pipe, self.file]
 
     def list_pieces(self) -> None:
         """Once the file is to lack some of them."""

@@ -11,6 +11,7 @@ import socket
 import socketserver
 import sqlite3
 import subprocess
+import sys
 import threading
 import urllib.request
 from pathlib import Path
@@ -74,16 +75,17 @@ def by_socket(url, _folder):
         connection.recv(100)
 
 
-def script_for(folder):
-    return f"echo move >> {folder}/moves; until [ -e {folder}/go ]; do sleep 0.02; done"
+def script_for(url):
+    """What it did to a file would be done once."""
+    return f"{sys.executable} -c 'import sys, urllib.request as it; it.urlopen(sys.argv[1], bytes(4))' '{url}'"
 
 
-def by_run(_url, folder):
-    subprocess.run(script_for(folder), shell=True)
+def by_run(url, _folder):
+    subprocess.run(script_for(url), shell=True)
 
 
-def by_popen(_url, folder):
-    subprocess.Popen(["sh", "-c", script_for(folder)]).wait()
+def by_popen(url, _folder):
+    subprocess.Popen(["sh", "-c", script_for(url)]).wait()
 
 
 WAYS = [by_urllib, by_httpx, by_aiohttp, by_aiohttp_and_name, by_requests, by_connecting_first]

@@ -47,7 +47,11 @@ impl Ledger {
     }
 
     pub fn has(&self, path: &Path) -> bool {
-        self.paths.contains_key(path) || path.ancestors().any(|folder| self.paths.get(folder) == Some(&true))
+        self.paths.contains_key(path) || self.is_in_tree(path)
+    }
+
+    pub fn is_in_tree(&self, path: &Path) -> bool {
+        path.ancestors().any(|folder| self.paths.get(folder) == Some(&true))
     }
 
     /// Each with whether all in it is the job's.

@@ -71,6 +71,8 @@ impl Mark {
 pub enum Spared<'a> {
     /// All but those of these commands.
     AllBut(&'a [u64]),
+    /// The same, of those that no longer descend from it. Another thread may be starting a child.
+    OrphansBut(&'a [u64]),
     /// Those that have a process group other than the worker's.
     SetApart,
     Command(u64),
@@ -91,7 +93,7 @@ pub(crate) fn release_self() {
 
 /// Kills this thread's process if it is a leftover of a worker that has ended. Returns whether it was.
 pub(crate) fn end_if_left_by(worker: Pid, thread: Pid) -> bool {
-    let is_left = Mark::of(thread).is_some_and(|mark| mark.worker() == Some(worker)) && !is_janitor(thread);
+    let is_left = has_mark_of(worker, thread) && !is_janitor(thread);
     is_left && rustix::process::kill_process(thread, Signal::KILL).is_ok()
 }
 
@@ -110,27 +112,41 @@ fn kill_if(pid: Pid, is_meant: impl FnOnce(Pid) -> bool) -> bool {
 fn replace_marks(worker: Pid, spared: Spared, limit: u64) {
     let (Some(own), group) = (Mark::of_worker(worker), getpgid(Some(worker))) else { return };
     let is_spared = |pid, mark: Mark| match spared {
-        Spared::AllBut(kept) => mark.is_kin_of(own) && kept.iter().all(|number| mark != own.for_command(*number)),
+        Spared::OrphansBut(_) if !mark.is_kin_of(own) || descends_from(worker, pid) => false,
+        Spared::AllBut(kept) | Spared::OrphansBut(kept) => {
+            mark.is_kin_of(own) && kept.iter().all(|number| mark != own.for_command(*number))
+        }
         Spared::SetApart => mark.is_kin_of(own) && getpgid(Some(pid)) != group,
         Spared::Command(number) => mark == own.for_command(number),
     };
     repeat(|pid, mark| pid != worker && is_spared(pid, mark) && set_limit(pid, limit));
 }
 
-/// Whether this worker's descendants are just the processes that would end with it, so that its image may hold them.
-/// Only if it `is_thorough` does it look for those that have left its tree, as a daemon does.
-pub fn is_tree_whole(is_thorough: bool) -> bool {
+/// Whether this worker's descendants are all processes that would end with it, so that its image may hold them.
+pub fn is_tree_whole() -> bool {
     let (Some(own), worker) = (Mark::own(), getpid()) else { return true };
     let is_own = |pid| Mark::of(pid).is_some_and(|mark| mark.is_kin_of(own));
-    let mut is_whole = children_of(worker).all(|child| is_own(child) || is_janitor(child) || !is_running(child));
-    if is_thorough {
-        repeat(|pid, mark| {
-            let mut ancestors = std::iter::successors(Some(pid), |pid| parent_of(*pid));
-            is_whole &= !mark.is_kin_of(own) || ancestors.any(|it| it == worker) || !is_running(pid);
-            false
-        });
-    }
-    is_whole
+    children_of(worker).all(|child| is_own(child) || is_janitor(child) || !is_running(child))
+}
+
+/// Those that would end with this worker and have lost their parents, as a daemon has.
+pub fn orphans() -> Vec<i32> {
+    let (Some(own), mut orphans) = (Mark::own(), Vec::new()) else { return Vec::new() };
+    let is_own = |pid| Mark::of(pid).is_some_and(|mark| mark.is_kin_of(own));
+    repeat_for_all(|pid| {
+        let is_orphan = is_own(pid) && pid != getpid() && parent_of(pid).is_some_and(|it| !is_own(it));
+        orphans.extend((is_orphan && is_running(pid) && !is_janitor(pid)).then_some(pid.as_raw_pid()));
+        false
+    });
+    orphans
+}
+
+pub(crate) fn descends_from(worker: Pid, pid: Pid) -> bool {
+    std::iter::successors(parent_of(pid), |it| parent_of(*it)).any(|it| it == worker)
+}
+
+pub(crate) fn has_mark_of(worker: Pid, pid: Pid) -> bool {
+    Mark::of(pid).is_some_and(|mark| mark.worker() == Some(worker))
 }
 
 /// For a restored child of this worker, and all that it has started.

@@ -50,8 +50,13 @@ impl Leftovers {
     }
 
     #[staticmethod]
-    fn is_tree_whole(is_thorough: bool) -> bool {
-        upwell_interpose::exempt(|| leftovers::is_tree_whole(is_thorough))
+    fn release_orphans_but(commands: Vec<u64>) {
+        leftovers::release(getpid(), Spared::OrphansBut(&commands));
+    }
+
+    #[staticmethod]
+    fn is_tree_whole() -> bool {
+        upwell_interpose::exempt(leftovers::is_tree_whole)
     }
 
     #[staticmethod]

@@ -15,7 +15,7 @@ import resource
 import sys
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from upwell._native import ChildChanges, Leftovers
@@ -36,7 +36,7 @@ _begun_anew: set[int] = set()
 _numbers = itertools.count(1)
 may_carry_children = True
 """As of the last snapshot."""
-_swept_by = _reaped = _starts = 0
+_swept_by = _reaped = 0
 _started_s = 0.0
 _STARTING_UP_S = 10.0
 
@@ -66,19 +66,19 @@ def begin_worker() -> None:
 
 def end_task() -> None:
     Leftovers.release_set_apart()
-    _release_unkept()
+    _release_unkept(Leftovers.release_all_but)
 
 
 @unrecorded()
-def pass_checkpoint() -> None:
+def pass_checkpoint(release: Callable[[list[int]], None] = Leftovers.release_all_but) -> None:
     """Native code starts processes too, of which the only sign is a child that is there or has been waited for."""
     global _reaped
     before, _reaped = _reaped, resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
     if has_started or _reaped != before or has_children():
-        _release_unkept()
+        _release_unkept(release)
 
 
-def _release_unkept() -> None:
+def _release_unkept(release: Callable[[list[int]], None]) -> None:
     """The code that started them will not run again. One whose `Popen` is kept is for its keeper to start anew."""
     global has_started
     has_started = False
@@ -87,7 +87,7 @@ def _release_unkept() -> None:
             _running.pop(number, None)
             if name := _names.pop(number, None):
                 Leftovers.release_as(number, name)
-    Leftovers.release_all_but(list(_running))
+    release(list(_running))
 
 
 class Forks:
@@ -109,24 +109,19 @@ class Forks:
 
 
 class _Snapshots:
-    """An image holds a worker's descendants. It is taken beside their daemons only once they have all ended."""
-
-    def __init__(self) -> None:
-        self._starts_when_whole = -1
+    """An image holds a worker's descendants, and their daemons. Once they have all ended, it lets go of those."""
 
     def before_snapshot(self) -> list[int]:
         global may_carry_children
         if has_children():
-            # A script's would go on writing to the streams of the worker that restored them, and not to its output.
-            may_carry_children = not process.is_script and Leftovers.is_tree_whole(self._starts_when_whole != _starts)
-            self._starts_when_whole = _starts if may_carry_children else -1
+            may_carry_children = Leftovers.is_tree_whole()
             may_carry_children &= ChildChanges.are_caught() or not pools.may_be_changing_outside()
             if may_carry_children:
                 commands.note_snapshot()
                 processes.note_snapshot()
         else:
             may_carry_children = True
-            pass_checkpoint()
+            pass_checkpoint(Leftovers.release_orphans_but)
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
@@ -152,9 +147,9 @@ def may_be_starting_up() -> bool:
 
 def _note_start() -> None:
     """The first time, an earlier run may have died here together with all that could have swept up after it."""
-    global has_started, _swept_by, _starts, _started_s
+    global has_started, _swept_by, _started_s
     with unrecorded():
-        has_started, _starts, _started_s = True, _starts + 1, time.monotonic()
+        has_started, _started_s = True, time.monotonic()
     if _swept_by != (worker := Leftovers.worker()) and worker:
         _swept_by = worker
         Leftovers.sweep()

@@ -19,18 +19,31 @@ fn load(offset: usize) -> sock_filter {
     instruction(BPF_LD | BPF_ABS, offset as u32, 0)
 }
 
+/// When a call is held. Some ask about the argument at a place.
+#[derive(Clone, Copy)]
+pub enum Condition {
+    Always,
+    HasAnyBit(usize, u32),
+    Equals(usize, u32),
+}
+
 pub struct Filter(Vec<sock_filter>);
 
 impl Filter {
-    /// It holds the [`WRITERS`](super::WRITERS) and these calls, some only if an argument has any of some bits.
-    pub fn new(calls: impl Iterator<Item = (c_long, Option<(usize, u32)>)>) -> Self {
+    /// It holds the [`WRITERS`](super::WRITERS) and these calls.
+    pub fn new(calls: impl Iterator<Item = (c_long, Condition)>) -> Self {
         let is_native = sock_filter { jt: 1, ..instruction(BPF_JMP | BPF_JEQ, X86_64, 0) };
         let mut code = vec![load(offset_of!(seccomp_data, arch)), is_native, ALLOW, load(offset_of!(seccomp_data, nr))];
-        for (number, condition) in super::WRITERS.iter().map(|(number, _)| (*number, None)).chain(calls) {
-            let verdict = condition.map_or(vec![HOLD], |(argument, bits)| {
+        for (number, condition) in super::WRITERS.iter().map(|(number, _)| (*number, Condition::Always)).chain(calls) {
+            let ask = |argument: usize, test, operand| {
                 let argument = load(offset_of!(seccomp_data, args) + argument * size_of::<u64>());
-                vec![argument, instruction(BPF_JMP | BPF_JSET, bits, 1), HOLD, ALLOW]
-            });
+                vec![argument, instruction(BPF_JMP | test, operand, 1), HOLD, ALLOW]
+            };
+            let verdict = match condition {
+                Condition::Always => vec![HOLD],
+                Condition::HasAnyBit(argument, bits) => ask(argument, BPF_JSET, bits),
+                Condition::Equals(argument, value) => ask(argument, BPF_JEQ, value),
+            };
             code.push(instruction(BPF_JMP | BPF_JEQ, number as u32, verdict.len() as u8));
             code.extend(verdict);
         }

@@ -19,7 +19,7 @@ use rustix::net::{
     recvmsg, sendmsg,
 };
 
-pub use self::filter::Filter;
+pub use self::filter::{Condition, Filter};
 pub use self::process::run;
 
 /// Each call that changes a file by a descriptor, with the argument that has that.

@@ -3,7 +3,7 @@
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
-use std::{fs, io, iter, mem};
+use std::{fs, io, mem};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::RecvFlags;
@@ -173,5 +173,5 @@ fn can_be_cut(thread: Pid, worker: Pid) -> bool {
     let Some(parent) = leftovers::parent_of(thread) else { return false };
     // SAFETY: it touches no memory.
     let order = unsafe { libc::syscall(libc::SYS_kcmp, thread.as_raw_pid(), parent.as_raw_pid(), KCMP_VM, 0, 0) };
-    order != 0 && iter::successors(Some(parent), |it| leftovers::parent_of(*it)).any(|it| it == worker)
+    order != 0 && (leftovers::has_mark_of(worker, thread) || leftovers::descends_from(worker, thread))
 }

@@ -13,8 +13,15 @@ pub struct ChildChanges;
 #[pymethods]
 impl ChildChanges {
     #[staticmethod]
-    fn install(launch: Vec<OsString>) {
-        children::install(launch);
+    fn install(launch: Vec<OsString>, listener: Py<PyAny>) {
+        children::install(launch, move |may_be_repeat| {
+            _ = Python::attach(|py| listener.call1(py, (may_be_repeat,)).is_ok())
+        });
+    }
+
+    #[staticmethod]
+    fn listen_for_change() {
+        children::listen_for_change();
     }
 
     #[staticmethod]
@@ -35,6 +42,16 @@ impl ChildChanges {
     #[staticmethod]
     fn has_any() -> bool {
         children::has_changes()
+    }
+
+    #[staticmethod]
+    fn have_connected() -> bool {
+        children::have_connected()
+    }
+
+    #[staticmethod]
+    fn set_scratch_token(token: Option<u64>) {
+        children::set_scratch_token(token);
     }
 
     #[staticmethod]

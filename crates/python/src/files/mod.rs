@@ -143,6 +143,12 @@ fn is_users(path: &Path) -> bool {
     !is_kernels && !PASSED_OVER.iter().any(|part| memchr::memmem::find(path.as_os_str().as_bytes(), part).is_some())
 }
 
+/// Whether it lies in one of the job's temporary folders.
+#[cfg(target_arch = "x86_64")]
+fn is_in_temporary(place: &Path) -> bool {
+    job().ledger.is_in_tree(place)
+}
+
 fn is_own(path: &Path) -> bool {
     place_of(path).is_some_and(|place| job().ledger.has(&place))
 }

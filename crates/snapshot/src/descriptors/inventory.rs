@@ -12,6 +12,7 @@ use super::channels;
 use super::inotify::{self, twins};
 use super::listings::Listing;
 use super::sockets::Socket;
+use super::terminals::{self, Terminal};
 use super::timers::Timer;
 use super::{Descriptor, Target};
 use crate::cut::watch;
@@ -56,6 +57,9 @@ enum Kind {
     Process(i32),
     Path,
     Listing,
+    NamedPipe,
+    Terminal(Terminal),
+    Slave(RawFd),
     /// With the inode of its other end, which for a pipe is its own.
     Channel {
         peer: u64,
@@ -151,7 +155,9 @@ impl<'a> Inventory<'a> {
             }
             let entry = &mut inventory.0[place];
             let room_bytes = match &entry.kind {
-                Kind::Channel { .. } | Kind::EndedPipe | Kind::EventCounter | Kind::Epoll => MAX_ARRIVING_BYTES,
+                Kind::Channel { .. } | Kind::NamedPipe | Kind::EndedPipe | Kind::EventCounter | Kind::Epoll => {
+                    MAX_ARRIVING_BYTES
+                }
                 Kind::Watcher(instance) => MAX_ARRIVING_BYTES + instance.room_bytes(),
                 _ => continue,
             };
@@ -227,7 +233,7 @@ impl<'a> Inventory<'a> {
                 }
                 // What arrived after the inventory would be lost, and what was read would come twice.
                 Kind::Socket(ref mut socket) => socket.refresh(entry.number).map(|()| 0)?,
-                Kind::Channel { .. } | Kind::EndedPipe if !entry.flags.contains(OFlags::WRONLY) => {
+                Kind::Channel { .. } | Kind::NamedPipe | Kind::EndedPipe if !entry.flags.contains(OFlags::WRONLY) => {
                     channels::peek(entry.number, entry.is_pipe(), &mut entry.contents)?
                 }
                 Kind::EventCounter | Kind::Epoll => {
@@ -279,6 +285,9 @@ impl<'a> Inventory<'a> {
                     let file = files.add_segment(entry.status.st_dev, entry.status.st_ino, &entry.path)?;
                     Target::File { file: file.expect("it is one of the tree's"), offset: entry.offset }
                 }
+                Kind::NamedPipe => Target::NamedPipe { path: entry.path.clone(), queued: entry.contents.clone() },
+                Kind::Terminal(ref terminal) => Target::Terminal(terminal.clone()),
+                Kind::Slave(master) => Target::Slave(master),
                 Kind::Listing => {
                     paths.push(entry.path.clone());
                     Target::Listing(Listing::at(&entry.path, entry.offset)?)
@@ -342,7 +351,7 @@ impl Entry<'_> {
         }
         let is_the_kernels = || fstatfs(borrow(self.number)).is_ok_and(|it| KERNEL_FILESYSTEMS.contains(&it.f_type));
         // Each change that such a member makes has a cut ahead of it, and it takes its locks again.
-        let is_supervised = self.lenders.is_some() && supervisor::descriptor().is_some();
+        let is_supervised = tree.is_some_and(|tree| tree.is_lender_supervised(self.number));
         let has_stray_lock =
             || !is_supervised && !options.locked_descriptors.contains(&self.number) && self.info().contains("\nlock:");
         match FileType::from_raw_mode(self.status.st_mode) {
@@ -360,7 +369,7 @@ impl Entry<'_> {
                 self.lenders.map(|_| Kind::Listing).ok_or("is being listed")
             }
             FileType::Directory => Ok(Kind::Path),
-            FileType::Fifo if self.path.is_relative() => {
+            FileType::Fifo if self.path.is_relative() || self.status.st_nlink == 0 => {
                 Ok(Kind::Channel { peer: self.status.st_ino, connection: None })
             }
             FileType::Socket if !self.has_descriptors_queued() => {
@@ -373,6 +382,7 @@ impl Entry<'_> {
                     _ => Socket::read(self.number).map(Kind::Socket).ok_or(LEADS_OUT),
                 }
             }
+            FileType::Fifo if self.has_both_ends_in(all) => Ok(Kind::NamedPipe),
             FileType::Socket | FileType::Fifo => Err(LEADS_OUT),
             _ if self.path == Path::new("anon_inode:[eventfd]") => Ok(Kind::EventCounter),
             _ if self.path == Path::new("anon_inode:[eventpoll]") => Ok(Kind::Epoll),
@@ -408,6 +418,14 @@ impl Entry<'_> {
             let id = field(&self.info(), "\nPid:")?.parse().ok()?;
             return tree.has(id).then_some(Kind::Process(id));
         }
+        if let Some(device) = terminals::device_of(self.number) {
+            let is_its =
+                |it: &&Entry| terminals::is_master(&it.status) && terminals::device_of(it.number) == Some(device);
+            return match all.iter().find(is_its).filter(|it| !options.leave_descriptors.contains(&it.number))?.number {
+                master if master == self.number => Terminal::read(borrow(master)).ok().map(Kind::Terminal),
+                master => Some(Kind::Slave(master)),
+            };
+        }
         let sockets = || all.iter().filter(|other| other.is_socket() && other.number != self.number);
         let peer_of = |entry: &Entry| match channels::ends_of_connection(entry.number) {
             Some([own, peer]) => sockets().find(|it| channels::ends_of_connection(it.number) == Some([peer, own])),
@@ -436,6 +454,12 @@ impl Entry<'_> {
             let is_over = self.lenders.is_some() && channels::is_ready(self.number, PollFlags::RDHUP);
             alone().filter(|_| is_over && !self.is_joined_to_any(all))
         }
+    }
+
+    fn has_both_ends_in(&self, all: &[Entry]) -> bool {
+        let ends =
+            || all.iter().filter(|it| is_same_file(&it.status, &self.status)).map(|it| it.flags & OFlags::ACCMODE);
+        ends().any(|it| it != OFlags::RDONLY) && ends().any(|it| it != OFlags::WRONLY)
     }
 
     fn is_segment(&self, tree: &Tree) -> bool {

@@ -4,8 +4,10 @@ mod channels;
 mod inotify;
 mod inventory;
 mod listings;
+mod named_pipes;
 mod reopening;
 mod sockets;
+pub mod terminals;
 mod timers;
 
 use std::os::fd::RawFd;
@@ -79,4 +81,11 @@ enum Target {
         path: PathBuf,
         offset: u64,
     },
+    NamedPipe {
+        path: PathBuf,
+        queued: Vec<u8>,
+    },
+    Terminal(terminals::Terminal),
+    /// Of the terminal whose master has this number.
+    Slave(RawFd),
 }

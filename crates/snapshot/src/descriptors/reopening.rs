@@ -13,7 +13,7 @@ use rustix::pipe::{fcntl_setpipe_size, pipe};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use super::channels::Watch;
-use super::{Descriptor, Target};
+use super::{Descriptor, Target, named_pipes, terminals};
 use crate::image::{Manifest, OpenedFile};
 use crate::sys::{self, borrow, syscall};
 use crate::tree::{Held, Member};
@@ -51,6 +51,12 @@ impl Reopened {
                 ends.extend([descriptor.number, instance.twin].into_iter().zip(instance.open(folder.is_none())?));
             }
         }
+        for Descriptor { number, target, .. } in descriptors {
+            if let Target::Terminal(terminal) = target {
+                let (master, keeper) = terminal.open()?;
+                ends.extend([(*number, master), (!number, keeper)]);
+            }
+        }
         for &Descriptor { number, closes_on_exec, flags, ref target } in descriptors {
             let flags = OFlags::from_bits_retain(flags) - OFlags::NOFOLLOW;
             let opened = match target {
@@ -72,6 +78,14 @@ impl Reopened {
                 Target::Process(id) => {
                     processes.push((number, *id, flags));
                     dud()?
+                }
+                Target::Terminal(_) => ends[&number].try_clone()?,
+                Target::Slave(master) => terminals::open_slave(ends[master].as_fd(), flags)?,
+                Target::NamedPipe { .. } if folder.is_none() => pipe()?.0,
+                Target::NamedPipe { path, queued } => {
+                    let (end, keeper) = named_pipes::open(path, flags, queued)?;
+                    ends.insert(number, keeper);
+                    end
                 }
                 Target::Listing(listing) => listing.open(flags)?,
                 Target::Path(path) => open(path, flags, Mode::empty())?,
@@ -134,6 +148,7 @@ impl Reopened {
                     | Target::Connection { .. }
                     | Target::EventCounter { .. }
                     | Target::Socket(_)
+                    | Target::Terminal(_)
                     | Target::EndedPipe { .. }
                     | Target::Watcher(_)
                     | Target::Twin
@@ -164,6 +179,13 @@ impl Reopened {
             );
         }
         Ok(Reopened { waiting, watches, processes, passed: vec![fcntl_dupfd_cloexec(borrow(pass), spare)?] })
+    }
+
+    /// For a fork that has just begun a session. Gives a slave of the terminal with this master.
+    pub fn take_control_of(&self, master: RawFd) -> io::Result<OwnedFd> {
+        let found = self.waiting.iter().find(|(_, number, _)| *number == master).ok_or(io::ErrorKind::InvalidData)?;
+        let slave = terminals::open_slave(found.0.as_fd(), OFlags::RDWR)?;
+        Ok(rustix::process::ioctl_tiocsctty(&slave).map(|()| slave)?)
     }
 
     pub fn open_processes(&mut self, new_id: impl Fn(i32) -> io::Result<Pid>) -> io::Result<()> {
@@ -213,7 +235,7 @@ impl Reopened {
 }
 
 /// The program may have made the channel larger than a new one is.
-fn refill(end: &OwnedFd, is_pipe: bool, queued: &[u8]) -> io::Result<()> {
+pub(super) fn refill(end: &OwnedFd, is_pipe: bool, queued: &[u8]) -> io::Result<()> {
     const USUAL_BYTES: usize = 64 << 10;
     let written = match is_pipe {
         _ if queued.is_empty() => 0,

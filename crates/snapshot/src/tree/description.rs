@@ -4,8 +4,10 @@ use std::{fs, io};
 
 use super::locks::Lock;
 use super::status::{self, Status};
+use super::timers::Timer;
 use super::tracee::{Memory, Tracee};
 use super::{Held, Living, State, Thread};
+use crate::descriptors::terminals;
 use crate::process::{Bounds, SignalAction, TIMERS};
 use crate::sys::{self, address_mut, syscall};
 use crate::{Declined, arch, maps};
@@ -15,13 +17,7 @@ const LIMITS: u32 = libc::RLIMIT_RTTIME as _;
 
 pub fn describe(living: &Living, status: &Status, descriptors: Vec<Held>) -> Result<State, Declined> {
     let (id, memory, main) = (living.id, &living.memory, &living.threads.0[0]);
-    if status::text_of(id, "timers").is_ok_and(|timers| !timers.is_empty()) {
-        return Err(Declined::Holds("a child process with a POSIX timer".into()));
-    }
-    let directory = fs::read_link(format!("/proc/{id}/cwd"))?;
-    if !directory.is_dir() {
-        return Err(Declined::Holds("a child process with a deleted working folder".into()));
-    }
+    let directory = Some(fs::read_link(format!("/proc/{id}/cwd"))?).filter(|it| it.is_dir());
     let about = status::text_of(id, "status")?;
     let [caught, ignored, pending_signals] =
         ["SigCgt:", "SigIgn:", "ShdPnd:"].map(|key| sys::hex_field(&about, key).unwrap_or(0));
@@ -40,6 +36,9 @@ pub fn describe(living: &Living, status: &Status, descriptors: Vec<Held>) -> Res
     Ok(State {
         bounds: Bounds::of(&status.stat, living.call(libc::SYS_brk, &[0])?),
         vdso: maps::vdso(&memory.mappings),
+        posix_timers: Timer::all_of(living)?,
+        terminal: terminal_of(status)?,
+        is_supervised: living.is_supervised,
         locks: Lock::all_of(id, &descriptors)?,
         descriptors,
         threads: living.threads.0.iter().map(|thread| describe_thread(thread, memory)).collect::<Result<_, _>>()?,
@@ -53,6 +52,18 @@ pub fn describe(living: &Living, status: &Status, descriptors: Vec<Held>) -> Res
         has_optional_registers: arch::has_optional_registers_by(ask),
         stopped_ns: sys::monotonic_ns(),
     })
+}
+
+/// Its master is open in one of its ancestors, and so has been borrowed by now.
+fn terminal_of(status: &Status) -> Result<Option<(i32, i32)>, Declined> {
+    let (device, foreground) = (status.stat.field(7) as u32, status.stat.field(8) as i32);
+    if status.session != status.id || device == 0 {
+        return Ok(None);
+    }
+    let is_master = |number| rustix::fs::fstat(sys::borrow(number)).is_ok_and(|it| terminals::is_master(&it));
+    let master =
+        sys::open_descriptors()?.into_iter().find(|it| is_master(*it) && terminals::device_of(*it) == Some(device));
+    Ok(Some((master.ok_or_else(|| Declined::Holds("a child process with another's terminal".into()))?, foreground)))
 }
 
 fn describe_thread(thread: &Tracee, memory: &Memory) -> io::Result<Thread> {

@@ -14,6 +14,7 @@ mod segments;
 mod status;
 mod stopping;
 pub mod supervisor;
+mod timers;
 mod tracee;
 mod translation;
 
@@ -47,7 +48,9 @@ pub struct Member {
     known_as: i32,
     /// Tells it from a later process with its ID.
     started_ticks: u64,
+    /// The process's own ID, for one that has lost its parent.
     parent: i32,
+    is_orphan: bool,
     group: i32,
     session: i32,
     /// Whether it stays stopped once it is restored.
@@ -69,7 +72,8 @@ pub struct State {
     pub descriptors: Vec<Held>,
     /// The first is its main thread.
     threads: Vec<Thread>,
-    directory: PathBuf,
+    /// None if it has been removed.
+    directory: Option<PathBuf>,
     umask: u32,
     /// Of the signals whose actions are not the defaults.
     actions: Vec<(i32, SignalAction)>,
@@ -80,7 +84,11 @@ pub struct State {
     niceness: i32,
     has_optional_registers: bool,
     stopped_ns: i64,
+    is_supervised: bool,
     locks: Vec<locks::Lock>,
+    posix_timers: Vec<timers::Timer>,
+    /// If it leads a session that has a terminal: the process's descriptor for the master, and the foreground group.
+    terminal: Option<(RawFd, i32)>,
 }
 
 /// A member's descriptor.

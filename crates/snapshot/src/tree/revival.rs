@@ -151,8 +151,10 @@ impl Revival<'_> {
         drop(links.switching);
         all_switched.read_to_end(&mut Vec::new())?;
 
-        let reports = links.reports.into_iter().map(read_report).collect::<Result<Vec<_>, _>>()?;
-        revived.ids = members.iter().zip(&reports).map(|(member, report)| (member.slot, report.id)).collect();
+        let reports: Vec<_> = links.reports.into_iter().map(read_report).collect();
+        revived.ids =
+            members.iter().zip(&reports).filter_map(|(it, report)| Some((it.slot, report.as_ref().ok()?.id))).collect();
+        let reports = reports.into_iter().collect::<Result<Vec<_>, _>>()?;
         let renamed = members.iter().zip(&reports).map(|(member, report)| (member.id, report.id));
         let (renamed, _hush): (Vec<_>, _) =
             (renamed.chain([(root, std::process::id() as i32)]).collect(), Hush::begin());
@@ -178,16 +180,21 @@ impl Revival<'_> {
         // Then no ID can be taken for both an old one and a new one.
         let is_old = |id: i32| members.iter().any(|member| [member.id, member.known_as, member.parent].contains(&id));
         for (member, mut report) in members.iter().zip(&links.reports).filter(|(member, _)| member.parent == of) {
+            // SAFETY: the process has one thread, and no fork returns from here.
+            let fork = || unsafe { syscall(libc::SYS_clone, [libc::SIGCHLD as usize]) };
+            if let Some(go_between @ 1..) = member.is_orphan.then(fork).transpose()? {
+                sys::reap(go_between as i32)?;
+                continue;
+            }
             let child = loop {
-                // SAFETY: the process has one thread, and the child never returns.
-                match unsafe { syscall(libc::SYS_clone, [libc::SIGCHLD as usize]) }? as i32 {
+                match fork().inspect_err(|_| _ = member.is_orphan.then(|| sys::exit(1)))? as i32 {
                     0 if is_old(std::process::id() as i32) => sys::exit(0),
                     child if is_old(child) => _ = sys::reap(child),
                     child => break child,
                 }
             };
             if child == 0 {
-                sys::die_with(parent);
+                (!member.is_orphan).then(|| sys::die_with(parent));
                 // SAFETY: the caller's promise.
                 let attempt = || unsafe { self.turn_into(member, staging, report, links) };
                 if let Ok(Err(refused)) = catch_unwind(AssertUnwindSafe(attempt)) {
@@ -196,7 +203,8 @@ impl Revival<'_> {
                 sys::exit(1);
             }
             ids.push(child);
-            links.tell_id(member.id, child)?;
+            let told = links.tell_id(member.id, child);
+            if member.is_orphan { sys::exit(0) } else { told? }
         }
         Ok(())
     }
@@ -223,6 +231,7 @@ impl Revival<'_> {
                 end_with(*status)
             }
         };
+        let terminal = state.terminal.map(|(master, _)| self.descriptors.take_control_of(master)).transpose()?;
         let space = self.manifest.space(member.slot, state.bounds, state.vdso.clone());
         let mut staging = Staging::map(&space, self.files, 0)?;
         // SAFETY: this fork never returns to its parent's code.
@@ -233,6 +242,10 @@ impl Revival<'_> {
         // SAFETY: the caller's promise.
         unsafe { self.fork_children((member.id, &staging), links, &mut Vec::new()) }?;
 
+        if let Some((terminal, (_, group))) = terminal.zip(state.terminal).filter(|(_, (_, group))| self.has(*group)) {
+            // SAFETY: it touches no memory. The group need only have the ID of a process in this session.
+            unsafe { libc::tcsetpgrp(terminal.as_raw_fd(), links.await_id(group)?.as_raw_pid()) };
+        }
         let owners_of_locks = staging.find_owners_of_locks()?;
         staging.redirect_vdso()?;
         let mut descriptors = self.descriptors.for_member(&state.descriptors, links.switching.as_raw_fd())?;
@@ -241,11 +254,14 @@ impl Revival<'_> {
         let last_calls: Vec<_> = close.chain([[libc::SYS_ppoll as usize, 0, 0, 0, 0, 0, 0]]).collect();
         let scaffold = staging.scaffold();
         let switch = staging.finish(&[], &last_calls)?;
-        fs::create_dir_all(&state.directory)?;
-        std::env::set_current_dir(&state.directory)?;
+        let directory =
+            state.directory.clone().unwrap_or_else(|| std::env::temp_dir().join(format!("upwell-gone-{id}")));
+        fs::create_dir_all(&directory)?;
+        std::env::set_current_dir(&directory)?;
+        state.directory.is_none().then(|| fs::remove_dir(directory)).transpose()?;
         send(report, Ok(Report { id, scaffold, owners_of_locks }))?;
 
-        self.supervisor.inspect(|it| it.enrol());
+        self.supervisor.filter(|_| state.is_supervised).inspect(|it| it.enrol());
         sys::set_signal_mask(u64::MAX);
         or_die(Rseq::find().map_or(Ok(()), Rseq::unregister));
         // SAFETY: this process's own code has run for the last time, and no signal comes until the handlers are there.
@@ -255,6 +271,10 @@ impl Revival<'_> {
             or_die(apply_settings(state));
             switch.run(0)
         }
+    }
+
+    fn has(&self, id: i32) -> bool {
+        self.manifest.members.iter().any(|member| member.id == id)
     }
 
     /// `threads` has only the main one so far.
@@ -286,6 +306,8 @@ impl Revival<'_> {
         for signal in signals_in(state.pending_signals) {
             threads[0].call(&memory, libc::SYS_kill, &[report.id as usize, signal as usize])?;
         }
+        let new_id = |old| state.threads.iter().position(|it| it.id == old).map_or(0, |place| threads[place].id);
+        state.posix_timers.iter().try_for_each(|timer| timer.make_again(&threads[0], &memory, new_id))?;
         for &owner in &report.owners_of_locks {
             let id = memory.read(owner, size_of::<i32>())?;
             if let Some(place) = state.threads.iter().position(|old| id == old.id.to_ne_bytes()) {

@@ -31,6 +31,7 @@ pub struct Tree {
 pub struct Living {
     pub id: i32,
     pub slot: usize,
+    pub(super) is_supervised: bool,
     pub(super) threads: Threads,
     pub(super) memory: Memory,
 }
@@ -38,8 +39,10 @@ pub struct Living {
 impl Tree {
     /// What its children have shared with it may outlast them.
     pub fn is_wanted(options: &Options) -> bool {
-        options.carries_children
-            && (ids::has_had_members() || process::has_children() || !options.removed_files.is_empty())
+        match options.carries_children {
+            true => ids::has_had_members() || process::has_children() || !options.removed_files.is_empty(),
+            false => options.is_last_resort && process::has_children(),
+        }
     }
 
     /// The process's other threads must be stopped, since one that waited for a child would be told of its stop.
@@ -47,7 +50,8 @@ impl Tree {
         let mut tree = Tree { borrowed: Borrowed::new()?, _hush: Hush::begin(), ..Tree::default() };
         let mut waiting = status::children_of(std::process::id() as i32)?;
         waiting.retain(|child| child.is_seen);
-        let mut found = Vec::new();
+        // Those that are not carried come back as though killed. Python would take one that had vanished for a success.
+        let mut found = if options.carries_children { Vec::new() } else { std::mem::take(&mut waiting) };
         while !waiting.is_empty() {
             // All are asked at once, since each must be given a core before it can stop.
             let asked: Vec<_> = waiting.iter().map(|child| child.ending.is_none().then(|| ask(child.id))).collect();
@@ -59,13 +63,17 @@ impl Tree {
                 }
                 found.push(Status::of(child.id)?);
             }
+            let orphans = SUPERVISOR.get().filter(|_| waiting.is_empty()).map(|it| it.orphans()).unwrap_or_default();
+            for orphan in orphans.into_iter().filter(|id| found.iter().all(|it| it.id != *id)) {
+                waiting.extend(Status::of(orphan).ok().filter(|_| !copies::is_one(orphan)));
+            }
         }
         if SUPERVISOR.get().is_some_and(|it| !it.agrees_to_pause()) {
             return Err(Declined::Failed("a child process was changing a file".into()));
         }
         for (status, (slot, known_as)) in found.iter().zip(ids::give_slots(&found)?) {
             let life = match tree.living.iter_mut().find(|living| living.id == status.id) {
-                None => Life::Ended(status.ending.unwrap_or(0)),
+                None => Life::Ended(status.ending.unwrap_or(libc::SIGKILL)),
                 Some(living) => {
                     living.slot = slot;
                     let descriptors = tree.borrowed.add(living.id, options)?;
@@ -73,12 +81,15 @@ impl Tree {
                 }
             };
             let Status { id, started_ticks, parent, group, session, .. } = *status;
+            let own = std::process::id() as i32;
+            let is_orphan = parent != own && found.iter().all(|it| it.id != parent);
             tree.members.push(Member {
                 slot,
                 id,
                 known_as,
                 started_ticks,
-                parent,
+                parent: if is_orphan { own } else { parent },
+                is_orphan,
                 group,
                 session,
                 is_held: options.holds_children,
@@ -101,6 +112,12 @@ impl Tree {
         memories.chain(self.segments.iter().map(|segment| segment.copy.as_raw_fd())).collect()
     }
 
+    /// Whether this is borrowed from a member whose calls are held.
+    pub fn is_lender_supervised(&self, number: RawFd) -> bool {
+        let mut supervised = self.members.iter().filter_map(Member::state).filter(|it| it.is_supervised);
+        supervised.any(|state| state.descriptors.iter().any(|it| it.is_lent && it.original == number))
+    }
+
     /// Those of the member from which the process has borrowed this one.
     pub fn lenders_descriptors(&self, number: RawFd) -> Option<&[Held]> {
         self.members
@@ -118,7 +135,7 @@ impl Living {
             settled = threads.0.len();
             ask_others(id, &mut threads)?;
         }
-        check_is_alike(id)?;
+        let is_supervised = check_is_alike(id)?;
         let memory = Memory::of(id)?;
         let (vdso, translators) = (maps::vdso(&memory.mappings), translation::find(&memory));
         for thread in &mut threads.0 {
@@ -135,7 +152,13 @@ impl Living {
         let has_run = threads.0.iter().any(|thread| thread.was_nudged);
         match has_run && status::numbers_in(id, "task")?.len() != threads.0.len() {
             true => Err(Declined::Failed("a child process started a thread just as it was stopped".into())),
-            false => Ok(Living { id, slot: 0, threads, memory: if has_run { Memory::of(id)? } else { memory } }),
+            false => Ok(Living {
+                id,
+                slot: 0,
+                is_supervised,
+                threads,
+                memory: if has_run { Memory::of(id)? } else { memory },
+            }),
         }
     }
 
@@ -190,8 +213,9 @@ fn ask_others(id: i32, threads: &mut Threads) -> Result<(), Declined> {
     Ok(())
 }
 
-/// A restored member is a fork of the process, so it would come back outside its sandbox.
-fn check_is_alike(id: i32) -> Result<(), Declined> {
+/// A restored member is a fork of the process, so it would come back outside its sandbox. Returns whether it
+/// has the supervisor's filter.
+fn check_is_alike(id: i32) -> Result<bool, Declined> {
     let own = std::process::id() as i32;
     let differs = |link: &&str| {
         let [its, ours] = [id, own].map(|id| fs::read_link(format!("/proc/{id}/{link}")).ok());
@@ -206,7 +230,7 @@ fn check_is_alike(id: i32) -> Result<(), Declined> {
         keys.iter().any(is_other) || (!is_supervised && (its_filters != our_filters || is_other(&"\nNoNewPrivs:")));
     match has_other_rights || ["root", "ns/mnt", "ns/net", "ns/pid_for_children", "ns/user"].iter().any(differs) {
         true => Err(Declined::Holds("a child process with other rights or namespaces than its own".into())),
-        false => Ok(()),
+        false => Ok(is_supervised),
     }
 }
 

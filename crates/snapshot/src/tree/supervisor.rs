@@ -5,13 +5,16 @@ use std::sync::OnceLock;
 
 pub static SUPERVISOR: OnceLock<&dyn Supervisor> = OnceLock::new();
 
-/// The first three are called during a pause. They may keep nothing that they allocate, and free nothing older.
+/// The first four are called during a pause. They may keep nothing that they allocate, and free nothing older.
 pub trait Supervisor: Sync {
     /// If there is one now. Images leave it out, and a member may then have one seccomp filter more than the process.
     fn descriptor(&self) -> Option<RawFd>;
 
     /// For a thread that has been told to stop, and has yet to.
     fn restart_call_of(&self, thread: i32);
+
+    /// The processes that it has started, and that belong to it though they have lost their parents.
+    fn orphans(&self) -> Vec<i32>;
 
     /// All members have stopped. Returns whether an image of this moment would do.
     fn agrees_to_pause(&self) -> bool;

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import _thread
 import contextlib
 import itertools
 import os
@@ -9,20 +10,25 @@ import shutil
 import stat
 import sys
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from upwell import _native
-from upwell._native import ChildChanges, OwnFiles
-from upwell._recording import unrecorded
-from upwell._worker.inputs import disks, owned
+from upwell._native import ChildChanges, OwnFiles, Recorder
+from upwell._process import thread
+from upwell._recording import recall, record, site_of, unrecorded
+from upwell._worker.inputs import branches, disks, owned, repeats
 
 _SUPERVISOR = """import _imp, sys, _frozen_importlib as it
 spec = it.ModuleSpec("_native", None, origin=sys.argv[1])
 _imp.exec_dynamic(module := _imp.create_dynamic(spec))
 module.ChildChanges.supervise()
 sys.modules["posix"]._exit(0)"""
+_CHANGED = site_of("a child has changed a file")
 
+_scratch_lock = _thread.allocate_lock()
 _numbers = itertools.count(1)
+_starter: tuple[Any, bool] | None = None
+"""A branch of the last step to start such a child, and whether that step had been answered before."""
 
 
 class Touch(NamedTuple):
@@ -32,7 +38,31 @@ class Touch(NamedTuple):
 
 
 def install() -> None:
-    ChildChanges.install([sys.executable, "-ISc", _SUPERVISOR, _native.__file__])
+    ChildChanges.install([sys.executable, "-ISc", _SUPERVISOR, _native.__file__], _note_change)
+    os.register_at_fork(before=note_start)
+
+
+def note_start() -> None:
+    """Ahead of a child of whose repeats nothing else would warn."""
+    global _starter
+    if Recorder.is_recording() and (branch := Recorder.branch()):
+        _starter = branch.sibling(_CHANGED), bool(thread.run and thread.run.finished)
+        ChildChanges.listen_for_change()
+
+
+def _note_change(may_be_repeat: bool) -> None:
+    """The first change is logged, so that an attempt which has had to start the child again can say so."""
+    if may_be_repeat or (_starter and (_starter[1] or branches.run_as(_starter[0], _was_logged))):
+        trouble = "was recovered with no cut of its child processes, so they may change files twice."
+        repeats.warn("children", trouble)
+
+
+def _was_logged() -> bool:
+    if not Recorder.is_recording() or recall(_CHANGED):
+        return Recorder.is_recording()
+    record(_CHANGED, None)
+    Recorder.save()
+    return False
 
 
 class Command:
@@ -55,6 +85,21 @@ class Command:
         return {it[0]: Touch(*it[1:]) for it in ChildChanges.take_touched(number)} if number else {}
 
     __del__ = end
+
+
+@contextlib.contextmanager
+def with_scratch(token: int | None) -> Iterator[None]:
+    """Around a command and the logging of its end. One that makes only scratch files then needs no cut at all."""
+    from upwell._worker.leftovers import has_children
+
+    if is_alone := token is not None and not has_children() and _scratch_lock.acquire(blocking=False):
+        ChildChanges.set_scratch_token(token)
+    try:
+        yield
+    finally:
+        if is_alone:
+            ChildChanges.set_scratch_token(None)
+            _scratch_lock.release()
 
 
 def may_gain_rights(words: Iterable[str]) -> bool:

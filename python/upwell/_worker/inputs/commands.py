@@ -22,7 +22,7 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._native import Recorder
+from upwell._native import ChildChanges, Recorder
 from upwell._recording import excused, recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import (
@@ -40,6 +40,7 @@ from upwell._worker.inputs import (
     repeats,
     room,
     sites,
+    wandb_runs,
 )
 from upwell._worker.inputs.outside import Request, Summary
 from upwell._worker.overlap.origins import users_request
@@ -186,7 +187,7 @@ class _Watch:
                 paths.append(handle.path)
                 owned.appended.pop(handle.path, None)
         self._before = {path: _state_of(path) for path in paths if not path.startswith("/dev/") or "/shm/" in path}
-        is_followed = not repeats.has_no_retries() and not child_changes.may_gain_rights(words)
+        is_followed = not (repeats.has_no_retries() or wandb_runs.is_starting() or child_changes.may_gain_rights(words))
         return self._command.starting() if is_followed else contextlib.nullcontext()
 
     def note_made(self) -> None:
@@ -200,6 +201,7 @@ class _Watch:
         changed = list(named | touched)
         for path in changed:
             disks.sync(path)
+        for path in named:
             own_modules.note_written(os.path.abspath(path))
         outputs = {}
         for stream, descriptor in self._files():
@@ -255,12 +257,11 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         def run_and_watch() -> Any:
             following = watch.begin()
             try:
-                if was_under_way or outside.restores != restores:
+                if was_under_way or (outside.restores != restores and repeats.has_no_retries()):
                     repeats.allow(_name_of(options))
                 with following:
                     result = act()
-                if outside.restores != restores:  # Only what it does to files is sure to have been done once.
-                    repeats.tell(_name_of(options))
+                _tell_if_restored(options, restores)
             finally:
                 trace = watch.end()
                 was_paused = Recorder.set_paused(False)
@@ -270,9 +271,10 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
             return result
 
         with markers.around_command():
-            request.begin()
+            request.begin(site_of(excused(entropy.real_urandom)(8)))
             try:
-                result = request.carry_out(run_and_watch)
+                with child_changes.with_scratch(request.intent):
+                    result = request.carry_out(run_and_watch)
             finally:
                 if after_exit:
                     after_exit(sys._getframe())
@@ -280,6 +282,12 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         return result
 
     return _run_command
+
+
+def _tell_if_restored(options: dict[str, Any], restores: int) -> None:
+    """Only what a command does to files is sure to have been done once."""
+    if outside.restores != restores and (ChildChanges.have_connected() or not ChildChanges.has_any()):
+        repeats.tell(_name_of(options))
 
 
 def _name_of(options: dict[str, Any]) -> str:
@@ -310,6 +318,7 @@ class _Child:
         self.received: tuple[bytearray, bytearray] | None = None
         """By asyncio."""
         self.branch = Recorder.branch()
+        self._restores = outside.restores
 
     @staticmethod
     def adapt(popen: Any, options_of: Callable[..., dict[str, Any]]) -> None:
@@ -328,6 +337,9 @@ class _Child:
 
             # A library's helper is only being brought back.
             was_under_way = request.was_begun and trace is None and asker[1] is sites.Author.USER
+
+            if asker[1] is not sites.Author.USER and not trace:
+                child_changes.note_start()
 
             def start_for_real() -> None:
                 if was_under_way:
@@ -403,6 +415,8 @@ class _Child:
         self.has_timed_out = had_timed_out
         outside.touch(sum(len(stream or "") for stream in answer) if isinstance(answer, tuple) else 0)
         self.has_exited = popen.returncode is not None
+        if self.has_exited and self.branch and (branch := Recorder.branch()) and branch.step == self.branch.step:
+            _tell_if_restored({"args": popen.args}, self._restores)
         self.note_progress()
         if after_exit and self.has_exited:
             after_exit(sys._getframe())

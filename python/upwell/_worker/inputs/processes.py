@@ -23,6 +23,7 @@ from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import (
     branches,
+    child_changes,
     clocks,
     commands,
     databases,
@@ -75,6 +76,7 @@ def _adapt_processes(module: Any) -> None:
     real = module.BaseProcess.start
 
     def start(self: Any) -> None:
+        child_changes.note_start()
         is_users = sites.is_by(sys._getframe(1), sites.Author.USER) and "run" not in vars(self)
         if not is_users or not (branch := branches.start("process")):
             return real(self)  # type: ignore[no-any-return]

@@ -448,7 +448,7 @@ def _kind_of(header: Header) -> tuple[str, bool]:
 def _retries_after(refusal: Exception) -> int:
     if isinstance(refusal, _LeftToHistory):
         return 0
-    if ChildChanges.has_any() and "a child process has " in str(refusal):
+    if ChildChanges.has_any() and any(it in str(refusal) for it in (" open, which ", " on its way ")):
         return _RETRIES  # One that waits in a change keeps what it has.
     return _PASSING_RETRIES if getattr(refusal, "is_passing", False) else _RETRIES
 

@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 
 use libc::*;
 use upwell_interpose::Syscall;
-use upwell_link::supervisor::{Answer, Filter, HeldCall, WRITERS};
+use upwell_link::supervisor::{Answer, Condition, Filter, HeldCall, WRITERS};
 
 use self::Argument::*;
 
@@ -83,11 +83,37 @@ const BY_PATH: [(c_long, Kind, &[Argument]); 31] = [
 /// The first holds only changes. The second holds all uses of paths, for a job whose files may be displaced.
 pub static FILTERS: LazyLock<[Filter; 2]> = LazyLock::new(|| {
     let changes = BY_PATH.iter().filter(|(_, kind, _)| *kind != Kind::Repeatable).map(|(number, _, arguments)| {
-        (*number, arguments.iter().position(|it| *it == OpenFlags).map(|place| (place, CHANGING_FLAGS as u32)))
+        let flags = arguments.iter().position(|it| *it == OpenFlags);
+        (*number, flags.map_or(Condition::Always, |place| Condition::HasAnyBit(place, CHANGING_FLAGS as u32)))
     });
-    let (uses, kills) = (BY_PATH.iter().map(|(number, ..)| (*number, None)), [(SYS_kill, Some((1, u32::MAX)))]);
-    [Filter::new(changes.chain(kills)), Filter::new(uses.chain(kills))]
+    let uses = BY_PATH.iter().map(|(number, ..)| (*number, Condition::Always));
+    let others = [
+        (SYS_connect, Condition::Always),
+        (SYS_sendto, Condition::HasAnyBit(5, u32::MAX)),
+        (SYS_kill, Condition::HasAnyBit(1, u32::MAX)),
+        (SYS_ioctl, Condition::Equals(1, TIOCSPGRP as u32)),
+    ];
+    [Filter::new(changes.chain(others)), Filter::new(uses.chain(others))]
 });
+
+/// A restored shell gives its terminal to a group by the ID that it had, which no translator sees.
+pub fn translate_group(call: &HeldCall) -> Option<usize> {
+    let address = (call.number == SYS_ioctl).then_some(call.arguments[2])?;
+    let known = i32::from_ne_bytes(read(call, address, size_of::<i32>()).try_into().ok()?);
+    Some(transfer(call, SYS_process_vm_writev, address, &mut upwell_snapshot::ids::present(known).to_ne_bytes()))
+}
+
+/// Whether it reaches a server. The C library tries for some that are seldom there.
+pub fn connects(call: &HeldCall) -> bool {
+    let place = match call.number {
+        SYS_connect => 1,
+        SYS_sendto => 4,
+        _ => return false,
+    };
+    let (address, family) = (call.arguments[place], (AF_UNIX as sa_family_t).to_ne_bytes());
+    let is_absent = |path: Vec<u8>| path.starts_with(b"/") && !Path::new(OsStr::from_bytes(&path)).exists();
+    read(call, address, family.len()) != family || !read_text(call, address + family.len()).is_some_and(is_absent)
+}
 
 /// Whether it sends this process a signal that is meant to end it.
 pub fn kills_worker(call: &HeldCall) -> bool {
@@ -123,6 +149,13 @@ impl<'a> PathCall<'a> {
         let flags = arguments.iter().position(|it| *it == OpenFlags).map(|place| call.arguments[place] as c_int);
         let open_flags = flags.unwrap_or(O_WRONLY | CHANGING_FLAGS);
         Some(PathCall { call, arguments, kind, paths: paths.collect::<Option<_>>()?, open_flags })
+    }
+
+    /// Whether it makes its path as `mkstemp` or `mkdtemp` would.
+    pub fn is_secretive(&self) -> bool {
+        let mode = self.call.arguments[self.arguments.len()] as mode_t;
+        (self.kind, mode) == (Kind::Make, 0o700)
+            || ((self.kind, mode) == (Kind::Open, 0o600) && self.open_flags & O_EXCL != 0)
     }
 
     /// Makes it in this process, with the paths and the flags as they are now.

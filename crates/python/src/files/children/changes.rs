@@ -105,6 +105,11 @@ impl Change {
         Some(Change { number: call.number, arguments: call.arguments, path, deed })
     }
 
+    /// Whether it gives another name to a file that is there.
+    pub fn is_link(&self) -> bool {
+        matches!(self.number, libc::SYS_link | libc::SYS_linkat)
+    }
+
     pub fn target(&self) -> Option<&PathBuf> {
         if let Deed::Move { target } = &self.deed { Some(target) } else { None }
     }
@@ -123,7 +128,7 @@ impl Change {
         let found = path.symlink_metadata().ok();
         match &self.deed {
             Deed::Make => (found?.created().ok().is_none_or(|born| born + CLOCK_SLACK >= sign.seen_at)
-                || matches!(self.number, libc::SYS_link | libc::SYS_linkat))
+                || self.is_link())
             .then_some(0),
             // A move may also exchange the two.
             Deed::Remove | Deed::Move { .. } => found.is_none_or(|it| Some(it.ino()) == sign.replaced).then_some(0),

@@ -4,6 +4,7 @@
 mod calls;
 mod changes;
 mod growing;
+mod scratch;
 mod serving;
 
 use std::cell::Cell;
@@ -13,8 +14,9 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawF
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{LazyLock, OnceLock, mpsc};
 use std::thread::{self, Thread};
+use std::time::Duration;
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use upwell_link::supervisor::{self, Link};
@@ -36,7 +38,13 @@ static LINKED_IN: AtomicU64 = AtomicU64::new(0);
 /// From a restore until the job has its files again.
 static IS_UNSETTLED: AtomicBool = AtomicBool::new(false);
 static THREAD: OnceLock<Thread> = OnceLock::new();
+/// It is told of a change, and whether an earlier attempt may have made it for all that is known here.
+static LISTENER: OnceLock<Box<dyn Fn(bool) + Send + Sync>> = OnceLock::new();
+static IS_LISTENING: AtomicBool = AtomicBool::new(false);
+/// The children have come from a snapshot that is no cut, and the listener has yet to hear that.
+static MAY_BE_BEHIND: AtomicBool = AtomicBool::new(false);
 static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
+static HAVE_CONNECTED: AtomicBool = AtomicBool::new(false);
 static MAY_BE_DISPLACED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
@@ -114,6 +122,28 @@ fn place_of(path: &Path) -> PathBuf {
 
 fn note_changes() {
     HAS_CHANGES.store(true, SeqCst);
+    IS_LISTENING.swap(false, SeqCst).then(|| tell_listener(false));
+}
+
+/// If this change can have no cut, those of the last attempt may have had none.
+fn note_lack_of_cut() {
+    MAY_BE_BEHIND.swap(false, SeqCst).then(|| tell_listener(true));
+}
+
+/// It needs the interpreter, which a thread that is waiting for this very child may hold.
+fn tell_listener(may_be_repeat: bool) {
+    const PATIENCE: Duration = Duration::from_secs(2);
+    let (done, is_done) = mpsc::channel::<()>();
+    _ = thread::Builder::new().name("upwell-children".into()).spawn(move || {
+        upwell_interpose::adopt_thread();
+        LISTENER.get().inspect(|listener| listener(may_be_repeat));
+        drop(done);
+    });
+    _ = is_done.recv_timeout(PATIENCE);
+}
+
+pub fn listen_for_change() {
+    IS_LISTENING.store(true, SeqCst);
 }
 
 struct Hooks;
@@ -151,6 +181,10 @@ impl upwell_snapshot::Supervisor for Hooks {
         _ = is_linked().then(|| socket().restart_call_of(thread));
     }
 
+    fn orphans(&self) -> Vec<i32> {
+        upwell_link::leftovers::orphans()
+    }
+
     fn agrees_to_pause(&self) -> bool {
         !is_linked() || serving::note_pause()
     }
@@ -165,7 +199,8 @@ impl upwell_snapshot::Supervisor for Hooks {
 }
 
 /// For the template.
-pub fn install(launch: Vec<OsString>) {
+pub fn install(launch: Vec<OsString>, listener: impl Fn(bool) + Send + Sync + 'static) {
+    LISTENER.get_or_init(|| Box::new(listener));
     LAUNCH.get_or_init(|| launch);
     upwell_interpose::set_children(&Hooks);
     upwell_snapshot::SUPERVISOR.get_or_init(|| &Hooks);
@@ -191,6 +226,7 @@ pub fn settle_in() -> io::Result<()> {
         return Ok(());
     }
     serving::with_state(|state| state.come_back(held::is_cut_under_way()));
+    MAY_BE_BEHIND.store(!held::is_cut_under_way(), SeqCst);
     IS_UNSETTLED.store(false, SeqCst);
     upwell_interpose::exempt(start_thread)
 }
@@ -201,11 +237,27 @@ pub fn note_copy() {
 
 pub fn end_task() {
     is_linked().then(serving::end_task);
-    [&HAS_CHANGES, &MAY_BE_DISPLACED].iter().filter(|it| it.load(SeqCst)).for_each(|it| it.store(false, SeqCst));
+    [&HAS_CHANGES, &HAVE_CONNECTED, &IS_LISTENING, &MAY_BE_BEHIND, &MAY_BE_DISPLACED]
+        .iter()
+        .filter(|it| it.load(SeqCst))
+        .for_each(|it| it.store(false, SeqCst));
 }
 
 pub fn has_changes() -> bool {
     HAS_CHANGES.load(SeqCst)
+}
+
+/// Of the command that is about to be the job's only child. None once that has ended.
+pub fn set_scratch_token(token: Option<u64>) {
+    let set = |state: &mut serving::State| match token {
+        Some(token) => state.scratch.begin_command(token),
+        None => state.scratch.end_command(),
+    };
+    upwell_interpose::is_up().then(|| upwell_interpose::exempt(|| serving::with_state(set)));
+}
+
+pub fn have_connected() -> bool {
+    HAVE_CONNECTED.load(SeqCst)
 }
 
 pub fn expect_displacement() {

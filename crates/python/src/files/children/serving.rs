@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ use upwell_snapshot::incarnation;
 use super::calls::{self, Kind, PathCall, WriteCall};
 use super::changes::{Change, Deed, Sign};
 use super::growing::Growing;
+use super::scratch::Scratch;
 use crate::files::cutting::{self, Outcome};
 use crate::files::held;
 
@@ -41,6 +43,7 @@ pub struct State {
     /// Those that have been made, and whose children have yet to hear their results.
     made: Vec<(Change, i64)>,
     growing: Growing,
+    pub scratch: Scratch,
     is_superseded: bool,
     /// What has been changed since the last pause, each as it was when the job's files were last copied.
     recent: BTreeMap<PathBuf, Stamp>,
@@ -56,6 +59,7 @@ const NEW: State = State {
     permitted: None,
     made: Vec::new(),
     growing: Growing::new(),
+    scratch: Scratch::new(),
     is_superseded: false,
     recent: BTreeMap::new(),
     copied_at: None,
@@ -77,7 +81,7 @@ pub fn with_state<T>(work: impl FnOnce(&mut State) -> T) -> T {
 }
 
 pub fn end_task() {
-    with_state(|state| *state = NEW);
+    with_state(|state| std::mem::replace(state, NEW).scratch.note_cut(false));
 }
 
 fn stamp_of(path: &Path) -> Stamp {
@@ -99,6 +103,7 @@ pub fn note_copy() {
 pub fn note_pause() -> bool {
     let state = &mut *state();
     state.growing.measure();
+    state.scratch.note_pause();
     state.permitted.iter_mut().for_each(|(change, sign)| *sign = change.sign());
     state.has_paused = true;
     state.copied_at.take().is_none() || state.recent.iter().all(|(path, stamp)| stamp_of(path) == *stamp)
@@ -167,14 +172,19 @@ fn leave_to_history() {
 }
 
 fn cover() {
+    super::note_changes();
     if !cutting::is_possible() {
-        return;
+        return super::note_lack_of_cut();
     }
     let _covering = held::Covering::begin();
-    super::note_changes();
-    match held::take_cut(None) {
+    let (life, outcome) = (incarnation(), held::take_cut(None));
+    with_state(|state| (life == incarnation()).then(|| state.scratch.note_cut(matches!(outcome, Outcome::Taken))));
+    match outcome {
         Outcome::Taken => {}
-        Outcome::Refused => leave_to_history(),
+        Outcome::Refused => {
+            leave_to_history();
+            super::note_lack_of_cut();
+        }
         Outcome::Superseded => with_state(|state| state.is_superseded = true),
     }
 }
@@ -186,6 +196,7 @@ impl State {
 
     pub fn come_back(&mut self, is_from_cut: bool) {
         self.copied_at = None;
+        self.scratch.come_back(is_from_cut);
         // Unless it has been made, it waits for another cut, which looks at the files that are here.
         let permitted = self.permitted.take();
         self.made.extend(permitted.and_then(|(change, sign)| change.result_since(sign).map(|it| (change, it))));
@@ -196,6 +207,11 @@ impl State {
         if calls::kills_worker(call) {
             return Ok(Step::Kills(*call));
         }
+        // No cut from before that may be the last, or a restore would not know that it may have.
+        if calls::connects(call) && !super::HAVE_CONNECTED.swap(true, SeqCst) && super::has_changes() {
+            return Ok(Step::NeedsCut(call.thread));
+        }
+        calls::translate_group(call);
         let (mut by_path, write) = (PathCall::of(call), WriteCall::of(call));
         let mut is_displaced = false;
         for path in by_path.iter_mut().flat_map(|it| &mut it.paths) {
@@ -215,9 +231,12 @@ impl State {
         if self.is_superseded {
             return link.answer(call, &Answer::Return(-libc::EIO as i64)).map(|_| Step::Answered);
         }
-        let is_admitted = write.as_ref().is_some_and(|write| self.growing.admits(&change.path, write));
+        let is_secretive = by_path.as_ref().is_some_and(PathCall::is_secretive);
+        let is_admitted = (made.is_none() && self.scratch.admits(&change, is_secretive))
+            || write.as_ref().is_some_and(|write| self.growing.admits(&change.path, write));
         let permit = self.permitted.take_if(|(it, _)| made.is_none() && *it == change);
         if made.is_none() && permit.is_none() && !is_admitted {
+            self.scratch.prepare_for_cut();
             self.permitted = Some((change.clone(), change.sign()));
             return Ok(Step::NeedsCut(call.thread));
         }

@@ -2,12 +2,13 @@
 
 use std::{ffi::OsString, io, os::fd::OwnedFd};
 
-pub use self::{end_task as expect_displacement, end_task as note_copy};
-pub use self::{is_linked as has_changes, supervise as settle_in};
+pub use self::{end_task as expect_displacement, end_task as listen_for_change, end_task as note_copy};
+pub use self::{is_linked as has_changes, is_linked as have_connected, supervise as settle_in};
 
-pub fn install(_launch: Vec<OsString>) {}
+pub fn install(_launch: Vec<OsString>, _listener: impl Fn(bool)) {}
 pub fn come_back(_link: &OwnedFd) {}
 pub fn end_task() {}
+pub fn set_scratch_token(_token: Option<u64>) {}
 pub fn name_command(_command: Option<u64>) {}
 
 pub fn supervise() -> io::Result<()> {
