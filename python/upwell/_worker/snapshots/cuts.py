@@ -55,6 +55,7 @@ _MAX_LINKS = 4000
 """A chain gets a new base once it is as large as that, or so long that it takes a second to restore."""
 _MAX_FIRST_DELTA_BYTES = 4 << 20
 """Beyond that, the next task has a base of its own."""
+_NOT_KEPT = "its node has not kept the last one"
 _RUNNERS = "branches", "completions", "processes", "wakeups", "parallel", "pools"
 """These stand-ins are beneath the user's code, and not in the middle of a change."""
 
@@ -64,7 +65,7 @@ class _LeftToHistory(Declined):
 
 
 class _NotKept(_LeftToHistory):
-    """Its node had more for it to replay, or no room for an optional one. Later outputs go on waiting."""
+    """Its node had more for it to replay, or no room for an optional one. If that recurs, its replay has differed."""
 
 
 class Cuts:
@@ -208,9 +209,10 @@ class Cuts:
                 has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S), delay_s)
                 self._pause_s, began_s = 0.0, time.thread_time()
                 if self.gate.pass_repeat():
+                    lasting, rests_until_s = "", 0
                     continue
                 self._is_optional &= not Noise.has_served()
-                if self._is_optional and time.monotonic() < rests_until_s:
+                if (self._is_optional or lasting == _NOT_KEPT) and time.monotonic() < rests_until_s:
                     self._leave_to_history()
                     continue
                 with self._lock:
@@ -370,7 +372,7 @@ class Cuts:
         with sealing.sealed(state, is_secret=_has_secrets()) as buffers:
             link: Any = CHAIN_TAG, stream, buffers, refs
             if not self.gate.send(link, is_base=is_base, is_reserve=self._is_reserve, is_optional=self._is_optional):
-                raise _NotKept("its node has not kept the last one")
+                raise _NotKept(_NOT_KEPT)
 
     def _stop_and(self, capture: Callable[..., Any], args: tuple[Any, ...], changes: int) -> Any:
         """Returns what `capture` does, or None in a restored process."""
