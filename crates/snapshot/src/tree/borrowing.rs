@@ -48,7 +48,8 @@ impl Borrowed {
             let same = self.known.iter().filter(|(_, known)| is_same_file(known, &file)).map(|(known, _)| *known);
             let mut same: Vec<RawFd> = same.collect();
             // To close the borrowed one would give up the process's lock.
-            if is_file && same.iter().any(|known| is_locked(*known)) {
+            let is_own = |known: &&RawFd| self.kept.iter().all(|it| it.as_raw_fd() != **known);
+            if is_file && same.iter().filter(is_own).any(|known| is_locked(*known)) {
                 let why = "is a child's, for a file that is locked".into();
                 return Err(Declined::Descriptor { number, target, why });
             }

@@ -242,7 +242,7 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         act = functools.partial(real, *map(locations.present_command, args[:1]), *args[1:], **keywords)
         if (request := Request(site)).is_logged:
             if (past := recall(site ^ 1)) and past[0].is_lost():
-                with child_changes.sparing_logs(past[0].logs):
+                with child_changes.sparing_logs(past[0].logs), child_changes.with_scratch(request.intent):
                     past[0].make_room()
                     with unrecorded():
                         with watch.begin(), contextlib.suppress(Exception):
