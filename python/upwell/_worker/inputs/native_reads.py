@@ -1,7 +1,7 @@
 """Notices that an actor's call has read a file by way of C, as SQLite, HDF5 and image decoders do.
 
-Nothing can record what such code reads, but the kernel counts the bytes that each thread has read. That
-misses a map and a library's own threads, so to open a file is noticed too.
+Nothing can record what such code reads, but the kernel counts the bytes that each thread has read. That serves where
+there is no net. It misses a map and a library's own threads, so to open a file is noticed too.
 """
 
 from __future__ import annotations
@@ -85,6 +85,8 @@ def unseen() -> contextlib.AbstractContextManager[None]:
 
 
 def _open_counters() -> int | None:
+    if Noise.has_net():  # That sees each read, and can tell the engine's own from the job's.
+        return None
     try:
         with out_of_the_way():
             return os.open("/proc/thread-self/io", os.O_RDONLY)
