@@ -33,6 +33,7 @@ ZeroMQ's `send` is silently skipped in what it takes for a fork, so it hung. Ope
 - **A library that has drawn keys from the kernel is told the truth too.** OpenSSL seeds itself afresh only if the PID changes, and would otherwise use a lost attempt's keys again.
 - **A Python library is told the present number, as an `int` that equals all the earlier ones** (`_worker/inputs/pids.py`).
   To record what a package is told was tried. Weights & Biases names a file by its PID, and its replay was then given the dead service's address from that file.
+  So it is noise instead, unless the number is only compared.
   To give it the old number for good was not built: `filelock` writes it to a lock file, and other processes would have broken that lock.
 
 The repairs for numexpr, `multiprocessing` and Weights & Biases are gone. The tests are `tests/recovery/test_ids.py` and `fork_is_given_old_pid.py`.

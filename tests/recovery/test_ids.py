@@ -7,7 +7,7 @@ import sys
 import pytest
 
 import upwell
-from support import crash, kill_process_of, once_exists, until
+from support import Counter, crash, kill_process_of, once_exists, until
 from upwell import _recording
 
 LIBRARY = """
@@ -48,6 +48,10 @@ class Service:
             os._exit(os.getpid() in (own, self.first[0]) or not libc.getppid() == self.first[3] != libc.getpid())
         return os.waitpid(child, 0)[1] == 0
 
+def finds_own_pid(journal):
+    journal.write_text(line := str(os.getpid()))
+    return journal.read_text() == line
+
 def sign(journal, kind):
     line = str(getattr(threading, kind)())
     with open(journal, "a") as file:
@@ -78,6 +82,13 @@ def test_ids_stay_the_same_and_stay_usable_through_restores(load, tmp_path):
     for _ in range(3):
         assert upwell.get([host.call.remote(it) for it in ("same", "usable", "fork_is_another")]) == [True] * 3
         kill_process_of(host, tmp_path)
+
+
+def test_an_actor_survives_though_a_package_has_looked_for_its_pid_in_a_file(load, tmp_path):
+    counter, journal = Counter.remote(), tmp_path / "journal"
+    for _ in range(2):
+        assert upwell.get(counter.__ray_call__.remote(lambda _: load().finds_own_pid(journal)))
+        kill_process_of(counter, tmp_path)
 
 
 @pytest.mark.parametrize("kind", ["get_ident", "get_native_id"])

@@ -88,7 +88,12 @@ def _record(name: str, module: Any) -> None:
             return real(*args, **keywords)
         if (author := sites.author_of(frame.f_code.co_filename)) is sites.Author.USER:
             return locate(name, sites.at(frame, name, depth=1), real)
-        return pids.for_library() if name == "getpid" and author is not sites.Author.ENGINE else real()
+        if name != "getpid" or author is sites.Author.ENGINE:
+            return real()
+        may_show = author is sites.Author.PACKAGE and not sites.only_compares(frame)
+        if may_show and Recorder.is_recording() and not sites.is_importing(frame):
+            Noise.note()
+        return pids.for_library()
 
     sites.replace(module, name, tell)
 
