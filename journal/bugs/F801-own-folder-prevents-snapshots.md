@@ -4,6 +4,12 @@
 
 **Found by** [the workloads on real libraries](../library-workloads.md), as `RocksDbTotals-actor-storm`.
 
-**What is known.** This is what [F690](F690-rebuilt-files-differ.md) left. RocksDB probably keeps its folder open. The first release's actor died too.
+**Two causes.** RocksDB keeps its folder open. Other machines were asked for that, though a restore would have made it, as it does the files in it.
 
-**Still open.** Only that case shows it. No fix has been tried.
+With that mended the task still failed. Its write-ahead log is begun afresh, so writes to it need no cut, and they left no mark of their author. A restore then took them for another process's, and fell back on a replay.
+
+**Fix.** A carried folder is not asked for, and such writes are marked while the job has cuts.
+
+**Tests.** `database_keeps_its_own_folder_open.py`. `RocksDbTotals` was exact in one run each of `actor-storm`, `task-storm` and `task-worker`.
+
+**Cost.** Three more system calls for each such write. Not measured.

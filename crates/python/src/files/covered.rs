@@ -214,7 +214,8 @@ pub fn make_behind_barrier(call: &Syscall) -> Option<i64> {
     };
     if is_afresh {
         (!call.is_claimed).then(|| crate::noise::output_gate::hold(call, upwell_interpose::Output::Repeatable));
-        return Some(barrier::pass(|| calls::perform(call)));
+        let make = || calls::perform(call);
+        return Some(barrier::pass(|| if is_write { held::marked(call.arguments[0] as RawFd, make) } else { make() }));
     }
     let (restores, change) = (held::restores(), call.is_claimed.then(|| Change::of(call))??);
     let sign = change.sign();

@@ -182,8 +182,8 @@ pub fn take_change(inode: u64) -> bool {
     lock(&CHANGED).remove(&inode)
 }
 
-/// Has a covered change made.
-pub fn change(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
+/// Has a change made, and leaves this process's mark.
+pub fn marked(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
     let file = opened::borrow(descriptor);
     let mark = |(size_bytes, date_ns): Stamp| {
         let words = [*TOKEN, size_bytes, date_ns.cast_unsigned()].map(u64::to_le_bytes);
@@ -192,6 +192,12 @@ pub fn change(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
     mark((UNDER_WAY, Clock::Wall.real_ns()));
     let result = make();
     opened::stamp_at(descriptor).map(mark);
+    result
+}
+
+/// Has a covered change made.
+pub fn change(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
+    let (file, result) = (opened::borrow(descriptor), marked(descriptor, make));
     // No call shows when that is given up.
     _ = cutting::gate().filter(|_| mutexes::is_any_held_here()).map(|gate| gate.wish_for_cut());
     if let (Ok(status), false, mut changed) = (fstat(file), opened::is_log(descriptor), lock(&CHANGED)) {
