@@ -160,7 +160,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F690](bugs/F690-rebuilt-files-differ.md): a job's files were not as it had left them, on its next machine.
 - [F691](bugs/F691-back-on-an-old-disk.md): a job took its own stale files for another's.
 - [F800](bugs/F800-native-update-is-made-twice.md): a model that native code updates gets a round twice.
-- [F801](bugs/F801-own-folder-prevents-snapshots.md): RocksDB on its machine's own disk keeps a job from snapshots. **Still open, in whole or in part.**
+- [F801](bugs/F801-own-folder-prevents-snapshots.md): RocksDB on its machine's own disk keeps a job from snapshots.
 - [F941](bugs/F941-own-large-map.md): a plain actor adds twice to a large map that it has made. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
