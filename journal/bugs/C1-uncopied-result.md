@@ -34,3 +34,12 @@ or Python's own, or one with which every worker begins, which is NumPy. With any
 To note a digest of the packages and re-run only where they match was rejected: after an upgrade of every machine none matches, and the value is lost all the same.
 
 **Still open.** An upgrade of NumPy or Python themselves: `uncopied_result_after_upgrade_of_the_base.py`. To distrust those too is to have no lineage. A node could keep hard links to the NumPy that it began with, and start a template on those. That has not been tried.
+
+## Knowing the base
+
+To re-run only where the packages match was rejected too soon. A value that waits for such a node is not lost, as one is that has been found to differ. A program now carries its driver's versions of Python, NumPy and cloudpickle.
+A result is left to lineage only by a worker that has those, and no other package, even one that `sitecustomize` loads. A re-run on any other node is refused as an unfit image is, and so moves on, or [waits](K2-snapshot-fits-no-machine.md).
+The test is `uncopied_result_waits_for_its_numpy.py`.
+
+The versions could not go with the blob, whose format is fixed. So a script whose own differ from its cluster's has all results copied. To copy everything by default was weighed again, and gives up lineage.
+To copy on noticing an upgrade would make the wait rarer, and has not been built. Two builds of one version are taken to be alike, as two machines' processors are.

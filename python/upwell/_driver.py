@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from upwell import _environments, _labels, _options
+from upwell import _base, _environments, _labels, _options
 from upwell._code import planters
 from upwell._embedded import EmbeddedNode, Size
 from upwell._native import ObjectRef, Session, running_here
@@ -312,7 +312,9 @@ def _is_run_ahead_configured() -> bool:
 
 def _connect(address: str | None, size: Size, namespace: str | None, log_to_driver: bool) -> Driver:
     job = os.urandom(16).hex()
-    program = Program(job, namespace or job, os.getcwd(), Environment(0, {}), has_blas_threads=True)
+    program = Program(
+        job, namespace or job, os.getcwd(), Environment(0, {}), has_blas_threads=True, base=_base.versions()
+    )
     program = program.changed(directory_owners=tuple(sorted(planters(program.directory))))
     if address is not None:
         return Driver(address, program, None, log_to_driver)

@@ -352,6 +352,10 @@ class Run:
     @property
     def deterministic(self) -> bool: ...
     @property
+    def is_rerun(self) -> bool:
+        """It is to bring back a result that has been lost, byte for byte."""
+
+    @property
     def finished(self) -> bool: ...
     def go_on_as(self, again: Run) -> None:
         """In a restored process, where this is the order that the step was begun by."""

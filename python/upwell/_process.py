@@ -102,6 +102,8 @@ class Program(NamedTuple):
     submitter: Submitter | None = None
     has_blas_threads: bool = False
     """A program of the first release computed on one, and its replays must give the same sums."""
+    base: str = ""
+    """Its driver's versions of what every worker begins with. Only results that those have made are left to lineage."""
 
     def changed(self, **fields: Any) -> Program:
         job, namespace, _, environment, group, cores, on_divergence, is_pinned, *_ = program = self._replace(**fields)

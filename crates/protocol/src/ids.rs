@@ -133,6 +133,13 @@ const BLOB_INDEX: u32 = u32::MAX - 1;
 const COMPLETION_INDEX: u32 = u32::MAX - 2;
 
 impl TaskId {
+    /// Those of the tasks by which a shard brings back lost results. No caller counts so far.
+    pub const RERUN_POSITIONS: std::ops::Range<u64> = 1 << 62..1 << 63;
+
+    pub fn is_rerun(self) -> bool {
+        Self::RERUN_POSITIONS.contains(&self.position)
+    }
+
     pub fn owner(self) -> ShardId {
         self.caller.shard
     }

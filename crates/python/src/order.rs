@@ -132,6 +132,11 @@ impl Run {
     }
 
     #[getter]
+    fn is_rerun(&self) -> bool {
+        self.run.spec.id.is_rerun()
+    }
+
+    #[getter]
     fn finished(&self) -> bool {
         self.finished.load(Relaxed)
     }

@@ -2,27 +2,58 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
+import signal
 import sys
 from typing import TYPE_CHECKING
 
+from upwell import _base
+from upwell._code import Parcel
+from upwell._errors import is_error
+from upwell._native import Capturer
 from upwell._sources import ownership
 from upwell._worker.inputs import own_modules
 
 if TYPE_CHECKING:
+    from upwell._native import Run, Session
     from upwell._process import Program, Sources
 
-_ENGINES_OWN = frozenset({"pathspec", "threadpoolctl"})
+_NEUTRAL = frozenset({"pathspec", "threadpoolctl", "sitecustomize", "usercustomize", "apport_python_hook"})
+"""These have no part in a result."""
 
-_base: set[str] = set()
-"""The packages with which every worker begins."""
+_versions = ""
+_hooks: set[str] = set()
+"""What installers have Python load as it starts, such as `_distutils_hack`."""
 _verdicts: dict[Sources | None, bool] = {}
 _count_seen = 0
 
 
 def note_base() -> None:
     """For the template."""
-    _base.update(name for name in sys.modules if "." not in name)
+    global _versions
+    _versions = _base.versions()
+    _hooks.update(name for name in sys.modules if name.startswith("_"))
+
+
+def require_base(session: Session, run: Run) -> None:
+    """For a re-run. On another base it might give other bytes, so it goes to another node, or waits for one."""
+    if is_error(code := run.code()) or _has_base_of(program := Parcel.of(code).program):
+        return
+    warning = (
+        f"A lost result of {run.label} cannot be computed again on node {session.node_id}, which has {_versions}. "
+        f"Other nodes are tried. If none has {program.base}, it waits for you to start or restart one that has."
+    )
+    session.warn_once(run.driver, f"base:{run.label}", warning)
+    Capturer(session).report_unfit()
+    while True:  # Until the node kills this process.
+        with contextlib.suppress(KeyboardInterrupt):
+            signal.pause()
+
+
+def _has_base_of(program: Program) -> bool:
+    """One of the first release does not say."""
+    return program.base in ("", _versions)
 
 
 def is_code_kept(program: Program) -> bool:
@@ -34,12 +65,17 @@ def is_code_kept(program: Program) -> bool:
     if (verdict := _verdicts.get(program.sources)) is None:
         modules = ((name, ownership.file_of(module)) for name, module in sys.modules.copy().items())
         verdict = _verdicts[program.sources] = all(_is_kept(name, file, program) for name, file in modules if file)
-    return verdict
+    return verdict and _has_base_of(program)
 
 
 def _is_kept(name: str, file: str, program: Program) -> bool:
     package = name.partition(".")[0]
-    if package in _base or package in _ENGINES_OWN or file.startswith(ownership.ENGINE_FOLDER):
+    if (
+        package in _base.PACKAGES
+        or package in _NEUTRAL
+        or package in _hooks
+        or file.startswith(ownership.ENGINE_FOLDER)
+    ):
         return True
     if file.startswith(ownership.STANDARD_FOLDER) and not ownership.is_among_packages(file):
         return True

@@ -29,7 +29,7 @@ from upwell._native import (
 from upwell._process import process, thread
 from upwell._recording import Excuse, told
 from upwell._submission import unpack
-from upwell._worker import checkpoints, failures, gpus, interruptions, leftovers, noise, randomness, unwinding
+from upwell._worker import checkpoints, failures, gpus, interruptions, leftovers, lineage, noise, randomness, unwinding
 from upwell._worker.actors import HostedActor
 from upwell._worker.inputs import appends, maps, owned, queues, races
 from upwell._worker.library import Library
@@ -198,6 +198,8 @@ class Worker:
                 results, digest_of = [_errors.inherited(label, failed)] * returns, FAILED
             else:
                 if kind == "task":
+                    if run.is_rerun:
+                        lineage.require_base(self._session, run)
                     loaded = self._library.for_run(run)
                     function = thread.function = loaded.target
                     thread.attachment, captures = loaded.attachment, loaded.captures

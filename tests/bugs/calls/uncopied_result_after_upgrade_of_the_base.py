@@ -1,5 +1,4 @@
-# Bug C1: open.
-# Symptom: "got NondeterminismError"
+# Bug C1: fixed.
 """A large declared result was made by a package with which every worker begins, as NumPy is. That is upgraded, and
 the result's node dies. Reading it again raises NondeterminismError. It should give the value that it gave before."""
 

@@ -140,7 +140,7 @@ impl Capturer<'_> {
     }
 
     pub fn report_unfit(self) -> Result<(), Error> {
-        self.0.author.exchange.open()?.speak().tell(None, Op::Unfit);
+        self.0.author.exchange.open()?.speak().tell(self.0.author.contexts.get().step, Op::Unfit);
         Ok(())
     }
 

@@ -174,8 +174,15 @@ pub(super) fn handle_crash(cx: &mut Context, ledger: &mut Ledger, executor: &mut
 }
 
 /// A job that may run only here falls back. If it cannot, its worker waits for the machine to be put right.
-pub(crate) fn handle_unfit(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, worker: SessionId) {
-    let Some(job) = being_restored(executor, worker).and_then(|id| ledger.tables().job(id)) else { return };
+pub(crate) fn handle_unfit(
+    cx: &mut Context,
+    ledger: &mut Ledger,
+    executor: &mut Executor,
+    worker: SessionId,
+    within: Option<TaskId>,
+) {
+    let rerun = within.filter(|task| task.is_rerun());
+    let Some(job) = being_restored(executor, worker).or(rerun).and_then(|id| ledger.tables().job(id)) else { return };
     let id = job.spec().id;
     if job.spec().group().is_some() || matches!(job.demand().placement, Placement::Node { soft: false, .. }) {
         fallbacks::fall_back(cx, ledger, id);

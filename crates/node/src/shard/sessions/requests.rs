@@ -367,7 +367,7 @@ impl Desk<'_> {
             Op::Restored => {
                 captures::handle_restored(cx, self.ledger, self.keeper, self.executor, self.interruptions, id.session)
             }
-            Op::Unfit => captures::handle_unfit(cx, self.ledger, self.executor, id.session),
+            Op::Unfit => captures::handle_unfit(cx, self.ledger, self.executor, id.session, reader.task),
             Op::Exit { .. } if captures::handle_failure(cx, self.ledger, self.executor, id.session) => {}
             Op::Exit { reason } => {
                 let task = self.executor.restoring.get(&id.session).and_then(|task| self.ledger.tables().job(*task));

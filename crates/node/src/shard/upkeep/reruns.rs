@@ -36,7 +36,7 @@ fn limits(cx: &Context, shard: ShardId) -> LaneLimits {
 impl Reruns {
     pub fn new(caller: CallerId) -> Self {
         let (open, makers, lane) = Default::default();
-        Reruns { open, makers, lane, last_id: TaskId { caller, position: 0 } }
+        Reruns { open, makers, lane, last_id: TaskId { caller, position: TaskId::RERUN_POSITIONS.start } }
     }
 
     pub fn covers(&self, blob: BlobId) -> bool {
