@@ -27,6 +27,8 @@ A recovered process sees the twins in place of those blocks. It writes to the fi
 - **Stores to a page in doubt are single-stepped.** Comparing words was wrong twice over. A flag that was set and then cleared stayed set. And two tasks with neighbouring `int32` counters wrote over each other, in the first storm that had them.
 - **To give up a file's lock** takes a cut, since the next holder may change the same bytes.
 - **The program's handlers** of `SIGSEGV` and `SIGTRAP` are kept aside and called, so `faulthandler.enable()` no longer ends the protection.
+- **A read-only map of the same file** is given the views too, and **a write by its descriptor** counts as a store. Workloads with each were wrong until then.
+- **A map that native code makes,** as `torch.from_file` does, is protected too, unless the process has a lock on a file in that folder. It is then a database's, and [covered otherwise](covered-changes.md).
 
 The old copies stay for jobs that can have no cut, and for the first release's tapes.
 

@@ -19,3 +19,11 @@ has no failure. So is one that another process has made: a private copy would pa
 
 **Its maker's death.** It came back with a new segment, and an attacher that lived went on with the old. The tracker now only puts aside one that another process still has, which a lease tells, and removes it when the last has gone.
 A restore gives it its name again (`commands/attached_shared_memory_parts.py`). To leave the name in place would have kept a new maker from taking it. A maker that moves to another machine is still parted from the others.
+
+**Their machine's death.** One that had attached the segment died, and what it or a task had stored since the maker's last reply was lost (`commands/shared_memory_moves_with_its_users.py`).
+A job that has stored to another's segment now shows nothing until the maker has taken a cut, which carries it (`files/protected/segments.rs`). A recovered one waits for the maker's segment: for ever if it is in a placement group or pinned,
+and otherwise for ten seconds on each node. Each such cut reads the whole segment through, which was not measured.
+
+To have every user carry a copy was weighed. The newest has all that was acknowledged, but none could go on until all were back, and a task that has ended has no checkpoint.
+
+**Still open.** A process that stays on the old machine, such as the driver, keeps the old segment, and is now warned. A maker with no cuts saves others' stores only with its own replies. A user that does not find its maker in eight nodes, or whose maker has ended, dies.

@@ -586,6 +586,10 @@ class ProtectedMaps:
         """Each one's address and size, and the address of its alias, which is always the file's and writable."""
 
     @staticmethod
+    def carry(path: str) -> None:
+        """This job has made that segment, and from now on takes a cut whenever another has stored there."""
+
+    @staticmethod
     def release(address: int) -> None: ...
     @staticmethod
     def close() -> None:

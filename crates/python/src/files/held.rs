@@ -54,7 +54,8 @@ pub fn this_process() -> u64 {
 
 /// While it lasts, its thread is in a change that a restored process would settle by itself.
 pub struct Covering {
-    thread: libc::pthread_t,
+    /// None within another.
+    thread: Option<libc::pthread_t>,
     _borrower: Borrower,
 }
 
@@ -62,14 +63,14 @@ impl Covering {
     pub fn begin() -> Self {
         // SAFETY: it only reads the thread's pointer.
         let thread = unsafe { libc::pthread_self() };
-        lock(&COVERING).insert(thread);
+        let thread = lock(&COVERING).insert(thread).then_some(thread);
         Covering { thread, _borrower: Borrower::begin() }
     }
 }
 
 impl Drop for Covering {
     fn drop(&mut self) {
-        lock(&COVERING).remove(&self.thread);
+        self.thread.map(|thread| lock(&COVERING).remove(&thread));
     }
 }
 

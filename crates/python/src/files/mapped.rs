@@ -68,6 +68,11 @@ impl ProtectedMaps {
     }
 
     #[staticmethod]
+    fn carry(path: PathBuf) {
+        protected::carry(path)
+    }
+
+    #[staticmethod]
     fn close() {
         protected::close()
     }

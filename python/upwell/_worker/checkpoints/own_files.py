@@ -366,3 +366,6 @@ def go_on(outcome: Outcome | None) -> None:
         _former[:], owned.starts_over = outcome.former, outcome.starts_over
         for path in outcome.newly_displaced:
             owned.warn_of_displacement(path)
+        for path in outcome.rebuilt if _mounts else ():
+            if segments.is_segment(path) and disks.is_lost(path, disks.disk_among(_mounts, path)):
+                segments.warn_of_move(path)

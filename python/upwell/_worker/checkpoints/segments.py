@@ -13,12 +13,14 @@ import os
 import signal
 import sys
 import time
+from collections.abc import Iterable
 from typing import Any
 
-from upwell._native import memory_file
+from upwell._native import ProtectedMaps, memory_file
+from upwell._process import process
 from upwell._recording import unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import disks, maps, owned
+from upwell._worker.inputs import commands, disks, maps, owned
 
 _FOLDER = os.path.realpath("/dev/shm")
 _TRACKER_WAIT_S = 1
@@ -90,6 +92,8 @@ def _note_creations(module: Any) -> None:
             owned.mark(file, job)
         owned.note(file)
         maps.note_segment(file, is_afresh=True)
+        if not commands.is_child:
+            ProtectedMaps.carry(file)
         return descriptor
 
     module.shm_open = shm_open
@@ -160,6 +164,18 @@ def _name_of(path: str) -> str:
 
 def is_segment(path: str) -> bool:
     return os.path.dirname(path) == _FOLDER
+
+
+def attached(paths: Iterable[str]) -> dict[str, str]:
+    """Those that other jobs have made, and will make again wherever they are recovered. Each has its maker."""
+    makers = {path: owned.maker_of(path) for path in paths if is_segment(path) and not owned.has(path)}
+    return {path: maker for path, maker in makers.items() if maker and _ASIDE not in path}
+
+
+def warn_of_move(path: str) -> None:
+    if process.actor:
+        news = f"has been recovered with a new {path}. No process that has stayed on its old machine shares that."
+        process.actor.warn("moved segment", news)
 
 
 def tracker() -> tuple[int, bytes] | None:

@@ -49,6 +49,7 @@ has_cuts: Callable[[], bool] = bool
 """Whether the job's outputs go with cuts."""
 
 _views: list[_View] = []
+_in_stretch: list[_Region] = []
 _segments: set[str] = set()
 """The paths that are of `shared_memory`."""
 _completed: set[str] = set()
@@ -161,6 +162,11 @@ def note_file(path: str, *, is_afresh: bool = False) -> None:
     ProtectedMaps.watch(path)
     if is_afresh:
         put_back.add(path)
+
+
+def has_any() -> bool:
+    """Native code's are not among the paths until a checkpoint has found them."""
+    return bool(paths or ProtectedMaps.all())
 
 
 def note_segment(path: str, *, is_afresh: bool) -> None:
@@ -314,6 +320,7 @@ def _share_again() -> None:
 def _begin_stretch(site: int, past: tuple[Any] | None) -> None:
     global _copies_were_passed
     mapped, large = _mapped(), _mapped(are_large=True)
+    _in_stretch[:] = *mapped.values(), *large.values()
     _copies_were_passed = bool(recall(_PASSED)) if mapped else None
     fresh_maps.look({path for path, _ in large})
     _begin_large(large)
@@ -520,6 +527,8 @@ overlapping = _Overlapping()
 
 @functools.cache
 def _intercept() -> None:
+    from upwell._worker.inputs.handles import Handle  # That imports this.
+
     def showing(request: Callable[..., Any], *args: Any, **keywords: Any) -> Any:
         _catch_up()
         if not _views and _is_in_call() and not Noise.has_net():
@@ -534,6 +543,11 @@ def _intercept() -> None:
             return request(*args, **keywords)
         finally:
             _begin_stretch(site, past)
+
+    def by_descriptor(request: Callable[..., Any], handle: Any, *args: Any) -> Any:
+        """No view would show what that writes, or what others have before it takes their lock."""
+        is_mapped = _is_in_call() and any(it.inode == handle.inode for it in _in_stretch)
+        return waiting(request, handle, *args) if is_mapped else request(handle, *args)
 
     def sleeping(seconds: float, otherwise: Any = clocks.sleep_instead) -> bool:
         global _sleeps
@@ -554,6 +568,8 @@ def _intercept() -> None:
         wrap(Session, name, waiting)
     for owner, name in (Session, "submit"), (Performer, "yield_item"), (outside.Request, "carry_out"):
         wrap(owner, name, showing)
+    for name in "write", "lock":
+        wrap(Handle, name, by_descriptor)
     wrap(outside, "save", saving)
     if not overlapping.is_in_use:
         clocks.sleep_instead = sleeping

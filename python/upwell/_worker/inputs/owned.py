@@ -98,6 +98,12 @@ def is_marked(path: str, job: str) -> bool:
     return False
 
 
+def maker_of(path: str) -> str | None:
+    with contextlib.suppress(OSError):
+        return os.getxattr(path, _MAKER, follow_symlinks=False).partition(b" ")[0].decode(errors="replace")
+    return None
+
+
 def _mark_of(path: str, job: str) -> bytes:
     """A copy of the file may be given its attributes."""
     with unrecorded():

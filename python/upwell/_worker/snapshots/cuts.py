@@ -265,7 +265,7 @@ class Cuts:
         subject = (
             f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"
         )
-        wanted = substitutes.wanted(self._held.written, [])
+        wanted = substitutes.wanted(self._held.written, [], self._held.mapped)
         header = headers.header_of(subject, [], wanted, lists_made=True, files=own_files.save())
         is_long = (
             self._forks.call_for_base()

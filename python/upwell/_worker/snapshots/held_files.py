@@ -117,7 +117,8 @@ class HeldFiles:
         self._files = [it for it in self._files if it not in self._doomed]
         self.written = {it.path: Identity.of(it.path) for it in self._files if it.flags & os.O_ACCMODE}
         """Its next change may be to move one."""
-        updated = {it.path for it in self._files if it.is_updated}
+        self.mapped = set(open_files.writable_maps() if Noise.has_net() and maps.has_any() else ())
+        updated = {it.path for it in self._files if it.is_updated} | self.mapped
         mapped = [it for it in _writable_maps() if it[0] in updated] if updated else []
         # Those who use a database share a table of its locks, which none of them counts on after a crash.
         locked = {it.path for it in self._files if any(lock.length for lock in it.locks)} - maps.paths
@@ -129,7 +130,10 @@ class HeldFiles:
         if self._updated:
             guarded = self._guarded()
             databases = [it.path for it in self._files if it.is_updated and locked_files.is_database(it.descriptor)]
-            identities = {path: Identity.of(path) for path in sorted(self._updated | guarded)}
+            identities = {
+                path: Identity.of(path)
+                for path in sorted((self._updated | guarded) - segments.attached(self.mapped).keys())
+            }
             self.expected = Expected(token, identities, {path: _stamp_of(path) for path in guarded}, databases)
 
     def _guarded(self) -> set[str]:
@@ -173,6 +177,9 @@ class HeldFiles:
         for file in self._files:
             if file.path in self._stored:
                 os.fdatasync(file.descriptor)
+        for path in self.mapped - {it.path for it in self._files}:
+            with contextlib.suppress(FileNotFoundError):
+                disks.flush(path)
         is_table_copied = bool(self._tables) and any(path in OwnFiles.carried() for path, _ in self._tables)
         if is_table_copied and CoveredChanges.held_mutexes() != self._mutexes:
             raise InterruptedError("a thread was taking or giving up a mutex")

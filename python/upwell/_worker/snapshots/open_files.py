@@ -20,6 +20,7 @@ from upwell import _script_files
 from upwell._native import ProtectedMaps
 from upwell._process import process, thread
 from upwell._recording import unrecorded
+from upwell._worker.checkpoints import segments
 from upwell._worker.inputs import disks, handles, maps, native_reads, owned
 from upwell._worker.snapshots import locked_files
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, Identity, is_database
@@ -55,11 +56,11 @@ def _regions() -> list[tuple[bytes, bytes, bytes, bytes]]:
 
 
 def inodes_of_removed_maps() -> list[int]:
-    regions = _regions() if maps.paths or _mapped_files or ProtectedMaps.all() else ()
+    regions = _regions() if maps.has_any() or _mapped_files else ()
     return [int(file.split()[1]) for _, _, file, name in regions if file in _mapped_files and name.endswith(_REMOVED)]
 
 
-def _writable_maps() -> dict[str, int]:
+def writable_maps() -> dict[str, int]:
     """Python's, each with its size."""
     found: dict[str, int] = {}
     for start, end, file, name in _regions():
@@ -139,6 +140,8 @@ class OpenFiles:
         """Even a copy of one of these would not do, since SQLite knows its file by the inode."""
         self.maps: dict[str, int] = {}
         """The writable ones that the last image has. It holds none in the middle of a call, but ahead of a removal."""
+        self.attached: dict[str, str] = {}
+        """Those of them that are other jobs' segments, and come back with those."""
         self.identities: dict[str, Identity | None] = {}
         self.removed_maps: list[str] = []
         """Those that have no file any more, and travel in it as memory."""
@@ -151,7 +154,7 @@ class OpenFiles:
     def have_maps_outrun_image(self) -> bool:
         """Whether a replay from it could find its own writes in one, or miss a file that it needs."""
         with unrecorded(), native_reads.unseen():
-            return bool(self.maps or _writable_maps())
+            return bool(self.maps or writable_maps())
 
     def has_lost_map(self) -> bool:
         """Whether a file that the last image needs is no longer at its path."""
@@ -161,11 +164,15 @@ class OpenFiles:
     def before_snapshot(self) -> list[int]:
         actor, (held, others) = process.actor, _sort()
         removed, shared, self.maps = list[_File](), list[_File](), {}
-        if actor and not process.is_script and (maps.paths or any(not it.status.st_nlink for it in (*held, *others))):
+        if (
+            actor
+            and not process.is_script
+            and (maps.has_any() or any(not it.status.st_nlink for it in (*held, *others)))
+        ):
             maps.overlapping.end_views()
             if self.doomed is not None:
                 maps.end_protection()
-            mapped, (removed, shared) = _writable_maps(), _removed_maps([*held, *others], self.doomed or [])
+            mapped, (removed, shared) = writable_maps(), _removed_maps([*held, *others], self.doomed or [])
             if thread.run is None or actor.is_replying or self.doomed is not None:
                 gone = {it.path for it in (*removed, *shared)}
                 self.maps = {path: size for path, size in mapped.items() if path not in gone}
@@ -173,10 +180,12 @@ class OpenFiles:
         self.identities = {path: Identity.of(path) for path in self.maps}
         self.removed_maps, held = [it.path for it in removed], [it for it in held if it not in removed + shared]
         held += [it for it in others if it.path in self.maps and not locked_files.locks_of(it.descriptor)]
+        self.attached = segments.attached(self.maps)
         for path in self.maps:
-            owned.note_map(path)
+            if not segments.is_segment(path):  # A copy of another's would part the two in silence.
+                owned.note_map(path)
         self._saved = [(it, handles.find(it.descriptor), _secure(it)) for it in (*held, *_logs())]
-        self.paths = [it.path for it in held if it.status.st_nlink]
+        self.paths = [it.path for it in held if it.status.st_nlink and it.path not in self.attached]
         self.databases = [it.path for it in held if it.status.st_nlink and is_database(it.descriptor)]
         self._saved += [(it._replace(status=_without_links(it.status)), None, b"") for it in removed]
         self._saved += [
@@ -211,7 +220,7 @@ def _without_links(status: os.stat_result) -> os.stat_result:
 
 def _follow_maps(identities: dict[str, Identity | None]) -> dict[str, str]:
     """Where a restore has found their files."""
-    now = {Identity.of(path): path for path in _writable_maps()}
+    now = {Identity.of(path): path for path in writable_maps()}
     return {path: now[identity] for path, identity in identities.items() if identity in now}
 
 

@@ -74,12 +74,19 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
     lost += [sealing.LACK] if any(it is None for it in states) else []
     # A chain whose base is an object has only deltas.
     changes, *later = (it or [] for it in ([None, *states] if tag == CHAIN_TAG and header.base else states))
+
+    def warn_of_wait(path: str) -> None:
+        warning = f"{header.subject} has been recovered, and waits for the maker of {path} to be recovered beside it."
+        session.warn_once(order.driver, f"segment:{header.subject}", warning)
+
     while True:
         engine = first_release.engine_for(header.requirements)
         files = own_files.put_back(header.files) if header.files and not lost else None
         moved = header.wanted.moved([*files.rebuilt, *files.newly_displaced] if files and tag == CHAIN_TAG else [])
         substitutes = moved + engine.substitutes + (files.substitutes() if files else [])
-        lacks = lost or _native.image_lacks(header.requirements, substitutes)
+        lacks = (
+            lost or header.wanted.await_segments(warn_of_wait) or _native.image_lacks(header.requirements, substitutes)
+        )
         if lacks and not order.has_fallback and (missing := header.wanted.missing()):
             substitutes += missing
             lacks = _native.image_lacks(header.requirements, substitutes)

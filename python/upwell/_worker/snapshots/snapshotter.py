@@ -501,8 +501,9 @@ class Snapshotter:
             resources = process.actor.resources if process.actor else run.resources if run else {}
             paths = made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place()
             carried = sorted(made.in_use().intersection(OwnFiles.carried())) if files else []
+            carried += self.open_files.attached
             needs = Needs(resources, own_files.not_carried(files, paths) + self.open_files.databases, carried)
-            wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths)
+            wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths, self.open_files.maps)
             needed = self._scratch.needed if self._is_for_noise else []
             header = header_of(subject, needed, wanted, lists_made=is_task_or_script(), files=files)
             is_awaited = self._is_for_noise or bool(self.cuts.ident or (actor and actor.is_replying))

@@ -12,18 +12,21 @@ import functools
 import io
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from upwell._native import memory_file
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
-from upwell._worker.inputs import disks, handles, native_reads
+from upwell._worker.checkpoints import segments
+from upwell._worker.inputs import disks, handles, native_reads, owned
 from upwell._worker.snapshots.locked_files import MAX_CARRIED_BYTES, Identity
+from upwell._worker.snapshots.pace import sleep_while
 
 _MISSING = "missing input"
 _MAX_SEARCHED_NAMES = 100_000
 _RECHECK_S = 1.0
+_MAKER_PATIENCE_S = 10.0
 _MAX_SPARED_BYTES = 768 << 20
 """As in `crates/snapshot`. No machine keeps spares of inputs that come to more."""
 
@@ -32,6 +35,22 @@ class Wanted(NamedTuple):
     maps: dict[str, Identity | None]
     inputs: dict[str, tuple[Identity | None, tuple[int, ...]]]
     """Each with its disk. If this machine has another there, the file may still be in place elsewhere."""
+    segments: tuple[tuple[str, str], ...] = ()
+    """Of shared memory that other jobs have made, each with its maker."""
+    is_seated: bool = False
+    """The job has no choice of node."""
+
+    def await_segments(self, warn: Callable[[str], object]) -> list[str]:
+        """Their makers may be on their way here. Returns those that have not come."""
+
+        def absent() -> list[str]:
+            return [path for path, maker in self.segments if owned.maker_of(path) != maker]
+
+        sleep_while(absent, _MAKER_PATIENCE_S)
+        if self.is_seated and (paths := absent()):
+            warn(paths[0])
+            sleep_while(absent)
+        return absent()
 
     def moved(self, rebuilt: list[str]) -> list[tuple[str, str]]:
         """Another file may have taken the old path, as when a full buffer is put aside."""
@@ -125,5 +144,7 @@ def _large_inputs() -> Iterator[_Input]:
                         yield _Input(handle, path, handle.tell(), handles.likeness(descriptor))
 
 
-def wanted(maps: dict[str, Identity | None], inputs: list[str]) -> Wanted:
-    return Wanted(maps, {it: (Identity.of(it), disks.disk_of(it)) for it in inputs})
+def wanted(maps: dict[str, Identity | None], inputs: list[str], mapped: Iterable[str]) -> Wanted:
+    others, program = tuple(segments.attached(mapped).items()), attached().program
+    is_seated = bool(others and (program.group or program.is_pinned))
+    return Wanted(maps, {it: (Identity.of(it), disks.disk_of(it)) for it in inputs}, others, is_seated)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::{mem, ptr};
 
 use libc::{PROT_READ, pthread_t};
@@ -58,7 +59,11 @@ pub struct Run {
 #[derive(Default)]
 pub struct MappedFile {
     pub maps: Vec<Map>,
+    /// Those that are only read. They must show its views too.
+    pub readers: Vec<Map>,
     pub originals: Originals,
+    /// Its path, if it is a segment of shared memory.
+    pub segment: Option<PathBuf>,
     /// By their first places.
     pub runs: BTreeMap<usize, Run>,
     /// The memory that each thread's system call may be filling, and that so stays open.
@@ -95,28 +100,37 @@ impl Map {
 }
 
 impl MappedFile {
-    pub fn add_map(&mut self, span: Range<usize>, offset: usize) -> Option<()> {
+    pub fn add_map(&mut self, span: Range<usize>, offset: usize, inode: u64, is_writable: bool) -> Option<()> {
         // SAFETY: nothing is replaced.
         let alias = unsafe { spans::duplicate(span.start, span.len(), None) }?;
-        spans::add(&span, alias)?;
+        spans::add(&span, alias, inode)?;
         allow(span.clone(), PROT_READ);
-        self.maps.push(Map { span, offset, alias });
+        if is_writable { &mut self.maps } else { &mut self.readers }.push(Map { span, offset, alias });
         Some(())
     }
 
     /// Gives the program those that lie there, as it had made them. No run may have a view.
     pub fn remove_maps(&mut self, within: &Range<usize>) -> Vec<Map> {
-        self.sync();
-        self.forget_runs();
+        if self.places_of(within.clone()).next().is_some() {
+            self.sync();
+            self.forget_runs();
+        }
         let removed: Vec<_> = self.maps.extract_if(.., |it| overlap(&it.span, within).is_some()).collect();
-        for Map { span, alias, .. } in &removed {
+        let readers = self.readers.extract_if(.., |it| self.maps.is_empty() || overlap(&it.span, within).is_some());
+        for Map { span, alias, .. } in removed.iter().chain(&Vec::from_iter(readers)) {
             self.pins.retain(|(_, pin)| overlap(pin, span).is_none());
-            allow(span.clone(), WRITABLE);
+            // SAFETY: only its runs referred to the alias. It becomes one mapping again, since `mremap` needs that.
+            unsafe {
+                spans::duplicate(*alias, span.len(), Some(span.start));
+                libc::munmap(ptr::with_exposed_provenance_mut(*alias), span.len());
+            }
             spans::remove(span);
-            // SAFETY: only its runs referred to it.
-            unsafe { libc::munmap(ptr::with_exposed_provenance_mut(*alias), span.len()) };
         }
         removed
+    }
+
+    pub fn is_mapped_in(&self, memory: &Range<usize>) -> bool {
+        self.maps.iter().chain(&self.readers).any(|it| overlap(&it.span, memory).is_some())
     }
 
     pub fn places_of(&self, memory: Range<usize>) -> impl Iterator<Item = (&Map, Range<usize>)> {
@@ -200,7 +214,7 @@ impl MappedFile {
     }
 
     pub fn close(&self) {
-        self.maps.iter().for_each(|map| allow(map.span.clone(), PROT_READ));
+        self.maps.iter().chain(&self.readers).for_each(|map| allow(map.span.clone(), PROT_READ));
         self.pins.iter().for_each(|(_, memory)| allow(memory.clone(), WRITABLE));
     }
 

@@ -3,18 +3,19 @@
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
-use std::{mem, thread};
+use std::{fs, mem, thread};
 
 use libc::*;
 use upwell_interpose::{Effect, Syscall, read_memory};
 
 use super::blocks::{Identity, Map, MappedFile, Originals, PAGE_BYTES};
-use super::{IS_OPEN, STATE, State, admit, faults, lock, spans, this_thread, with_state};
+use super::{IS_OPEN, STATE, State, admit, faults, lock, segments, spans, this_thread, with_state};
 use crate::files::calls::{self, ByDescriptor};
 use crate::files::tape::fill;
-use crate::files::{cutting, held, opened};
+use crate::files::{cutting, held, native, opened};
 
 const MAX_PIECES: usize = 1024;
 const MAX_YIELDS: usize = 10_000;
@@ -44,6 +45,7 @@ pub fn go_ahead_of(call: &Syscall) -> Option<i64> {
         _ if !spans::has_any() => return None,
         _ => pass_call(!call.is_claimed && call.effect() != Effect::Harmless),
     }
+    pass_descriptor(call);
     let lend_pieces = |[table, count]: [usize; 2]| {
         let pieces = (0..count.min(MAX_PIECES)).map(|at| words_at(table.wrapping_add(at * size_of::<iovec>())));
         pieces.for_each(|[start, length]| lend(span(start, length)));
@@ -120,6 +122,24 @@ fn pass_call(is_input: bool) {
     }
 }
 
+/// To write a mapped file by its descriptor is to store to it. Neither that nor a read would see a view.
+fn pass_descriptor(call: &Syscall) -> Option<()> {
+    let kind = calls::by_descriptor(call);
+    matches!(kind, ByDescriptor::Read | ByDescriptor::Write).then_some(())?;
+    let status = rustix::fs::fstat(opened::borrow((call.arguments[0] as c_int).max(0))).ok()?;
+    let identity = spans::has_inode(status.st_ino).then_some((status.st_dev, status.st_ino))?;
+    let (address, has_tape) = with_state(|state| {
+        let file = state.files.get(&identity)?;
+        Some((file.maps.first()?.span.start, file.originals.tape().is_some()))
+    })?;
+    if kind == ByDescriptor::Write && !has_tape {
+        super::close();
+        admit(span(address, 1));
+    }
+    super::rest();
+    Some(())
+}
+
 /// The kernel would fail where a store faults.
 fn lend(memory: Range<usize>) {
     lend_to(this_thread(), memory);
@@ -182,7 +202,7 @@ fn end_views_of(identity: Identity) {
 
 pub fn remove_maps(within: Range<usize>) -> Vec<(Identity, Map)> {
     let mut removed = Vec::new();
-    let find = |state: &mut State| Some(*state.files.iter().find(|it| it.1.places_of(within.clone()).count() > 0)?.0);
+    let find = |state: &mut State| Some(*state.files.iter().find(|it| it.1.is_mapped_in(&within))?.0);
     while let Some(identity) = spans::overlaps(&within).then(|| with_state(find)).flatten() {
         end_views_of(identity);
         with_state(|state| {
@@ -195,31 +215,54 @@ pub fn remove_maps(within: Range<usize>) -> Vec<(Identity, Map)> {
     removed
 }
 
-/// Whether it maps a watched file for writing.
+/// Whether it maps a file that is to be protected, or one that is.
 pub fn makes_map(call: &Syscall) -> bool {
     let [_, _, protection, flags, descriptor, _] = call.arguments.map(|it| it as c_int);
-    let is_watched = |path| with_state(|state| state.watched.contains(&path));
-    (call.number, protection, flags & (MAP_SHARED | MAP_ANONYMOUS)) == (SYS_mmap, spans::WRITABLE, MAP_SHARED)
-        && !spans::is_in_fork()
-        && std::fs::read_link(opened::link_to(descriptor)).is_ok_and(is_watched)
+    if (call.number, flags & (MAP_SHARED | MAP_ANONYMOUS)) != (SYS_mmap, MAP_SHARED) || spans::is_in_fork() {
+        return false;
+    }
+    let is_wanted = |path: PathBuf| {
+        let is_programs = !call.is_claimed && native::is_for_tape(&path) && path.is_file() && !is_beside_lock(&path);
+        with_state(|state| state.watched.contains(&path)) || is_programs
+    };
+    match protection {
+        PROT_READ => rustix::fs::fstat(opened::borrow(descriptor.max(0))).is_ok_and(|it| spans::has_inode(it.st_ino)),
+        spans::WRITABLE => fs::read_link(opened::link_to(descriptor)).is_ok_and(is_wanted) && super::prepare(),
+        _ => false,
+    }
+}
+
+/// Such a map is a database's table of locks, which all its users change at any time, or else is guarded by one.
+fn is_beside_lock(path: &Path) -> bool {
+    let mut open = fs::read_dir("/proc/thread-self/fd").into_iter().flatten().flatten();
+    open.any(|it| {
+        let about = || fs::read_to_string(Path::new("/proc/thread-self/fdinfo").join(it.file_name()));
+        fs::read_link(it.path()).is_ok_and(|it| it.parent() == path.parent())
+            && about().is_ok_and(|it| it.contains("\nlock:"))
+    })
 }
 
 /// Once such a call has been made.
 pub fn note_map(call: &Syscall, result: i64) {
-    let [_, length, _, _, descriptor, offset] = call.arguments;
+    let [_, length, protection, _, descriptor, offset] = call.arguments;
     if let Ok(status) = rustix::fs::fstat(opened::borrow(descriptor as c_int)) {
-        add_map((status.st_dev, status.st_ino), result, length, offset);
+        let path = fs::read_link(opened::link_to(descriptor as c_int)).ok();
+        let identity = (status.st_dev, status.st_ino);
+        add_map(identity, result, length, offset, protection as c_int == spans::WRITABLE);
+        with_state(|state| {
+            state.files.get_mut(&identity).map(|it| it.segment = path.filter(|it| segments::is_one(it)))
+        });
     }
 }
 
-fn add_map(identity: Identity, result: i64, length: usize, offset: usize) {
+fn add_map(identity: Identity, result: i64, length: usize, offset: usize, is_writable: bool) {
     if let Ok(address) = usize::try_from(result) {
-        end_views_of(identity);
+        is_writable.then(|| end_views_of(identity));
         with_state(|state| {
             state.close();
             let file = state.files.entry(identity).or_default();
-            file.originals = Originals::Unsaved;
-            file.add_map(span(address, length.next_multiple_of(PAGE_BYTES)), offset);
+            file.add_map(span(address, length.next_multiple_of(PAGE_BYTES)), offset, identity.1, is_writable);
+            if is_writable { file.originals = Originals::Unsaved } else { file.show_views_again() }
         });
     }
 }
@@ -229,6 +272,6 @@ fn resize(call: &Syscall) -> Option<i64> {
     let (identity, map) = remove_maps(span(address, old_length)).pop()?;
     // SAFETY: it is the program's own call.
     let result = unsafe { call.perform() };
-    add_map(identity, result, length, map.offset + address.saturating_sub(map.span.start));
+    add_map(identity, result, length, map.offset + address.saturating_sub(map.span.start), true);
     Some(result)
 }

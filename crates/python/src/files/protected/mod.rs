@@ -7,6 +7,7 @@
 mod blocks;
 mod calls;
 mod faults;
+mod segments;
 mod spans;
 mod views;
 
@@ -25,6 +26,7 @@ use upwell_snapshot::Declined;
 
 use self::blocks::{Identity, MappedFile, Originals};
 pub use self::calls::{makes_map, note_map};
+pub use self::segments::carry;
 use super::cutting::{self, Outcome::Taken};
 use super::held;
 use super::tape::{Tape, fill};
@@ -103,13 +105,12 @@ impl State {
     }
 }
 
-/// From now on each writable map of this file is protected. With no path, no new map is.
-pub fn watch(path: Option<PathBuf>) {
+/// Returns whether this process can protect maps.
+fn prepare() -> bool {
     static ONCE: Once = Once::new();
     if !upwell_interpose::is_up() || crate::inputs::session().is_none() || spans::is_in_fork() {
-        return;
+        return false;
     }
-    let Some(path) = path else { return with_state(|state| state.watched.clear()) };
     ONCE.call_once(|| {
         faults::catch();
         spans::lift_in_forks();
@@ -117,7 +118,17 @@ pub fn watch(path: Option<PathBuf>) {
         upwell_snapshot::ON_RESTORE.get_or_init(|| show_views);
         upwell_interpose::set_memory_watcher(Some(calls::go_ahead_of));
     });
-    with_state(|state| state.watched.insert(path));
+    true
+}
+
+/// From now on each writable map of this file is protected, even if a stand-in makes it. With no path, that ends.
+pub fn watch(path: Option<PathBuf>) {
+    if prepare() {
+        with_state(|state| match path {
+            Some(path) => _ = state.watched.insert(path),
+            None => state.watched.clear(),
+        });
+    }
 }
 
 /// Each map's address and size, and the address of a twin mapping that is always the file's and always writable.
@@ -158,7 +169,8 @@ pub fn close_for_copy() {
 
 /// Lets the calling thread store there. Returns false if none of it is in a map.
 fn admit(wanted: Range<usize>) -> bool {
-    if !spans::overlaps(&wanted) {
+    let is_writable = |state: &mut State| state.files.values().any(|it| it.places_of(wanted.clone()).next().is_some());
+    if !spans::overlaps(&wanted) || !with_state(is_writable) {
         return false;
     }
     let me = this_thread();
@@ -194,6 +206,7 @@ fn save_and_open(wanted: &Range<usize>) {
     let is_cut = !is_past && (has_cuts || needs_cut) && cutting::is_possible() && {
         tapes().for_each(|tape| _ = tape.as_branch(tape.branch.id, || tape.save_by_next_change()));
         needs_cut.then(held::note_changes);
+        segments::await_makers();
         let outcome = cutting::without_interpreter(cutting::take);
         held::await_locks();
         matches!(outcome, Taken)
@@ -205,6 +218,7 @@ fn save_and_open(wanted: &Range<usize>) {
         state.open();
         state.has_opened_since_copy = state.has_opened_since_copy.map(|_| true);
         state.open_for = Duration::ZERO;
+        state.files.values().filter(|it| !it.runs.is_empty()).flat_map(|it| &it.segment).for_each(segments::note_store);
         if !state.has_restored_views {
             state.opening = began.elapsed().min(LEAST_OPENING) * OPENING_RATIO;
         }
@@ -239,18 +253,19 @@ fn recall(tape: Tape, site: Site) -> Vec<(usize, Vec<u8>)> {
     std::iter::from_fn(|| tape.recall(site)).filter_map(fetch).collect()
 }
 
-/// Bounds what a cut leaves in doubt, and has another follow the last store. Ticks are counted, so that a pause of the
-/// whole process uses up nothing.
-fn tick() {
+fn begin_thread() {
     upwell_interpose::adopt_thread();
     // SAFETY: all ones is a valid set. The program's signals are for its own threads.
     unsafe {
-        libc::pthread_sigmask(
-            libc::SIG_BLOCK,
-            &mem::transmute::<[u64; 16], libc::sigset_t>([u64::MAX; 16]),
-            ptr::null_mut(),
-        )
-    };
+        let all = mem::transmute::<[u64; 16], libc::sigset_t>([u64::MAX; 16]);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &all, ptr::null_mut());
+    }
+}
+
+/// Bounds what a cut leaves in doubt, and has another follow the last store. Ticks are counted, so that a pause of the
+/// whole process uses up nothing.
+fn tick() {
+    begin_thread();
     let (mut in_doubt, mut in_doubt_for) = (0, Duration::ZERO);
     let mut look = |state: &mut State| {
         let opening = state.opening.max(LEAST_OPENING);
@@ -270,6 +285,7 @@ fn tick() {
         state.is_ticking
     };
     while (thread::sleep(TICK), with_state(&mut look)).1 {}
+    segments::await_makers();
     _ = cutting::gate().map(|gate| gate.wish_for_cut());
 }
 
@@ -310,7 +326,7 @@ fn show_views() {
 /// The calling thread has come to a point at which every attempt closes the blocks.
 pub fn rest() {
     if !spans::has_any() {
-        return;
+        return segments::await_makers();
     }
     let me = this_thread();
     let has_caught_up = with_state(|state| {
@@ -324,6 +340,7 @@ pub fn rest() {
         await_other_threads();
         with_state(State::end_restored_views);
     }
+    segments::await_makers();
 }
 
 /// What is still in doubt is most likely another process's. But a thread may have stored beside the one that faulted.
@@ -381,9 +398,12 @@ pub unsafe fn show_originals(span: Range<usize>, offset: usize, site: Site) {
 /// Ahead of what may show another process the files. Unless what the step has stored `is_news`, they have it already.
 pub fn catch_up(is_news: bool) {
     if !spans::has_any() {
-        return;
+        return rest();
     }
-    with_state(|state| state.behind.clear());
+    with_state(|state| {
+        state.behind.clear();
+        state.files.values_mut().for_each(|it| it.publish(is_news || state.has_restored_views));
+    });
     rest();
     let is_durable = cutting::gate().is_some();
     with_state(|state| {

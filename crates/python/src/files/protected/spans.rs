@@ -9,18 +9,24 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 const MAX_MAPS: usize = 1 << 15;
 pub const WRITABLE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 
-/// Each map's start, its end and its alias. A free slot ends at 0.
-static SLOTS: [[AtomicUsize; 3]; MAX_MAPS] = [const { [const { AtomicUsize::new(0) }; 3] }; MAX_MAPS];
+/// Each map's start, its end, its alias and its inode. A free slot ends at 0.
+static SLOTS: [[AtomicUsize; 4]; MAX_MAPS] = [const { [const { AtomicUsize::new(0) }; 4] }; MAX_MAPS];
 static USED: AtomicUsize = AtomicUsize::new(0);
 static IS_IN_FORK: AtomicBool = AtomicBool::new(false);
 
 fn all() -> impl Iterator<Item = (Range<usize>, usize)> {
     let slots = SLOTS[..USED.load(SeqCst)].iter().map(|slot| slot.each_ref().map(|it| it.load(SeqCst)));
-    slots.map(|[start, end, alias]| (start..end, alias)).filter(|(span, _)| !span.is_empty())
+    slots.map(|[start, end, alias, _]| (start..end, alias)).filter(|(span, _)| !span.is_empty())
 }
 
 pub fn has_any() -> bool {
     all().next().is_some()
+}
+
+pub fn has_inode(wanted: u64) -> bool {
+    SLOTS[..USED.load(SeqCst)]
+        .iter()
+        .any(|[_, end, _, inode]| end.load(SeqCst) != 0 && inode.load(SeqCst) as u64 == wanted)
 }
 
 pub fn overlap(one: &Range<usize>, other: &Range<usize>) -> Option<Range<usize>> {
@@ -32,16 +38,18 @@ pub fn overlaps(range: &Range<usize>) -> bool {
 }
 
 /// Only the holder of the state's lock adds or removes one.
-pub fn add(span: &Range<usize>, alias: usize) -> Option<()> {
-    let free = SLOTS.iter().position(|[_, end, _]| end.load(SeqCst) == 0)?;
-    [(0, span.start), (2, alias), (1, span.end)].iter().for_each(|(at, word)| SLOTS[free][*at].store(*word, SeqCst));
+pub fn add(span: &Range<usize>, alias: usize, inode: u64) -> Option<()> {
+    let free = SLOTS.iter().position(|[_, end, ..]| end.load(SeqCst) == 0)?;
+    [(0, span.start), (2, alias), (3, inode as usize), (1, span.end)]
+        .iter()
+        .for_each(|(at, word)| SLOTS[free][*at].store(*word, SeqCst));
     USED.fetch_max(free + 1, SeqCst);
     Some(())
 }
 
 pub fn remove(span: &Range<usize>) {
     let slots = SLOTS[..USED.load(SeqCst)].iter().filter(|[start, ..]| start.load(SeqCst) == span.start);
-    slots.for_each(|[_, end, _]| end.store(0, SeqCst));
+    slots.for_each(|[_, end, ..]| end.store(0, SeqCst));
 }
 
 pub fn allow(span: Range<usize>, protection: c_int) {
@@ -62,7 +70,11 @@ pub unsafe fn duplicate(source: usize, length: usize, target: Option<usize>) -> 
 
 /// For a thread that the net has lost, and whose store cannot be seen to. False if that is in no map.
 pub fn lift_at(address: usize) -> bool {
-    all().find(|(span, _)| span.contains(&address)).map(|(span, _)| allow(span, WRITABLE)).is_some()
+    let lift = |(span, _): (Range<usize>, _)| {
+        // SAFETY: as in `allow`.
+        0 == unsafe { libc::mprotect(ptr::with_exposed_provenance_mut(span.start), span.len(), WRITABLE) }
+    };
+    all().find(|(span, _)| span.contains(&address)).is_some_and(lift)
 }
 
 pub fn is_in_fork() -> bool {

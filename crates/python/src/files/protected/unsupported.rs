@@ -8,6 +8,7 @@ pub use self::{close as close_for_copy, close as rest, end as catch_up};
 
 pub fn watch(_: Option<PathBuf>) {}
 pub fn release(_: usize) {}
+pub fn carry(_: PathBuf) {}
 pub fn close() {}
 pub fn begin_copied(_: usize, _shown: Option<&[u8]>, _was_completed: bool) {}
 pub fn begin_taped(_: usize, _: Site, _has_views: bool, _is_enough: bool) {}

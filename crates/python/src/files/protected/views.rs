@@ -30,8 +30,8 @@ pub struct View {
 
 impl Run {
     /// A cut holds private memory more readily.
-    fn show(&self, bytes: &[u8], maps: &[Map], sharing: i32) {
-        let found = maps.iter().filter_map(|map| Some((map.span.start, map.find(&self.places)?)));
+    fn show(&self, bytes: &[u8], maps: [&[Map]; 2], sharing: i32) {
+        let found = maps.into_iter().flatten().filter_map(|map| Some((map.span.start, map.find(&self.places)?)));
         let others = found.filter(|(start, (_, at))| start + at != self.address);
         let sharing = if others.clone().next().is_some() { MAP_SHARED } else { sharing };
         let address = ptr::with_exposed_provenance_mut(self.address);
@@ -81,16 +81,22 @@ impl MappedFile {
     /// Gives a view to each run that has a twin. It must not allocate.
     pub fn show_twins(&mut self) {
         for run in self.runs.values_mut().filter(|it| it.view.is_none() && !it.twin.is_empty()) {
-            run.show(&run.twin, &self.maps, MAP_PRIVATE);
+            run.show(&run.twin, [&self.maps, &self.readers], MAP_PRIVATE);
             run.view = Some(View::default());
         }
         self.close();
     }
 
+    /// A new map is to have them too.
+    pub fn show_views_again(&mut self) {
+        self.runs.values_mut().flat_map(|it| &mut it.view).for_each(|it| it.is_shared = false);
+        self.share_views();
+    }
+
     /// With a child that is about to be forked.
     pub fn share_views(&mut self) {
         for run in self.runs.values().filter(|it| it.view.as_ref().is_some_and(|it| !it.is_shared)) {
-            run.show(&copy_from(run.address, run.places.len()), &self.maps, MAP_SHARED);
+            run.show(&copy_from(run.address, run.places.len()), [&self.maps, &self.readers], MAP_SHARED);
         }
         self.runs.values_mut().flat_map(|it| &mut it.view).for_each(|it| it.is_shared = true);
         self.close();
@@ -163,7 +169,9 @@ impl MappedFile {
         self.publish(is_news);
         let had_views = self.has_views();
         for run in self.runs.values_mut().filter_map(|run| run.view.take().map(|_| run)) {
-            for (map, (part, at)) in self.maps.iter().filter_map(|map| Some((map, map.find(&run.places)?))) {
+            for (map, (part, at)) in
+                self.maps.iter().chain(&self.readers).filter_map(|map| Some((map, map.find(&run.places)?)))
+            {
                 // It must be closed from the first.
                 let source = map.alias + at..map.alias + at + part.len();
                 spans::allow(source.clone(), PROT_READ);

@@ -1,0 +1,105 @@
+//! A segment of shared memory goes with its machine, and only its maker's checkpoints carry it. So another job that has
+//! stored there shows nothing until the maker has taken a cut.
+//!
+//! They speak by attributes of the segment, each of which is a time. An image need hold nothing for that.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+use std::{mem, thread};
+
+use rustix::fs::{XattrFlags, getxattr, setxattr};
+use upwell_client::Clock;
+
+use super::{lock, spans};
+use crate::files::{cutting, held, is_own};
+
+const ASKED: &str = "user.upwell.asked";
+/// When the maker began the last cut that it has saved.
+const SAVED: &str = "user.upwell.saved";
+const LOOKED: &str = "user.upwell.looked";
+const BUSY_GAP: Duration = Duration::from_millis(1);
+const IDLE_GAP: Duration = Duration::from_millis(20);
+const BUSY_NS: i64 = 1_000_000_000;
+/// A maker that has not looked for so long has ended.
+const PATIENCE_NS: i64 = 20_000_000_000;
+
+static CARRIED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+static UNSAVED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+static HAS_UNSAVED: AtomicBool = AtomicBool::new(false);
+
+pub fn is_one(path: &Path) -> bool {
+    path.starts_with("/dev/shm")
+}
+
+fn read(path: &Path, name: &str) -> i64 {
+    let mut time_ns = [0; 8];
+    _ = getxattr(path, name, &mut time_ns[..]);
+    i64::from_le_bytes(time_ns)
+}
+
+fn write(path: &Path, name: &str, time_ns: i64) {
+    _ = setxattr(path, name, &time_ns.to_le_bytes(), XattrFlags::empty());
+}
+
+/// The job has made this one.
+pub fn carry(path: PathBuf) {
+    if upwell_interpose::is_up() && !spans::is_in_fork() && cutting::gate().is_some() {
+        write(&path, LOOKED, Clock::Wall.real_ns());
+        let mut carried = lock(&CARRIED);
+        if !carried.is_empty() || thread::Builder::new().name("upwell-segments".into()).spawn(serve).is_ok() {
+            carried.insert(path);
+        }
+    }
+}
+
+fn serve() {
+    super::begin_thread();
+    let mut gap = IDLE_GAP;
+    loop {
+        thread::sleep(gap);
+        let (now_ns, mut carried) = (Clock::Wall.real_ns(), lock(&CARRIED));
+        carried.extract_if(.., |it| !it.exists() || !is_own(it)).for_each(|it| write(&it, LOOKED, 0));
+        if carried.is_empty() {
+            return;
+        }
+        let paths = (carried.clone(), drop(carried)).0;
+        paths.iter().filter(|it| now_ns - read(it, LOOKED) > BUSY_NS).for_each(|it| write(it, LOOKED, now_ns));
+        if paths.iter().any(|it| read(it, ASKED) > read(it, SAVED)) && !held::is_unsettled() {
+            held::note_changes();
+            cutting::is_possible().then(|| held::take_cut(None));
+            paths.iter().for_each(|it| write(it, SAVED, now_ns));
+        }
+        gap = if paths.iter().any(|it| now_ns - read(it, ASKED) < BUSY_NS) { BUSY_GAP } else { IDLE_GAP };
+    }
+}
+
+pub fn note_store(path: &PathBuf) {
+    if !lock(&CARRIED).contains(path) {
+        lock(&UNSAVED).insert(path.clone());
+        HAS_UNSAVED.store(true, SeqCst);
+    }
+}
+
+/// For blocks that are closed.
+pub fn await_makers() {
+    if !HAS_UNSAVED.load(SeqCst) || spans::is_in_fork() {
+        return;
+    }
+    static TURN: Mutex<()> = Mutex::new(());
+    let _covering = held::Covering::begin();
+    cutting::without_interpreter(|| {
+        let (_turn, asked_ns) = (lock(&TURN), Clock::Wall.real_ns());
+        let paths = mem::take(&mut *lock(&UNSAVED));
+        for path in &paths {
+            while read(path, SAVED) < asked_ns && Clock::Wall.real_ns() - read(path, LOOKED) < PATIENCE_NS {
+                (read(path, ASKED) < asked_ns).then(|| write(path, ASKED, asked_ns));
+                thread::sleep(BUSY_GAP);
+            }
+        }
+        let unsaved = lock(&UNSAVED);
+        HAS_UNSAVED.store(!unsaved.is_empty(), SeqCst);
+    });
+}
