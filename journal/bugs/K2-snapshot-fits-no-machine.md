@@ -42,3 +42,5 @@ An actor whose history has outgrown its fallback waits for a machine that fits i
 To restore the image anyway, and wait only if an instruction traps, would pass that test, whose machines only hide a flag. It would cure no real machine: glibc chooses its routines as it loads, and in a Python that was
 looked at, `memmove`, `strlen` and `memchr` each reached an AVX-512 instruction within their first ten bytes. A pickle as a last resort was not built. Nothing can verify it once the image cannot be run, so it would turn a wait that
 a user can end into [a silent loss](K4-pickle-is-trusted.md), also when the right machine is only being restarted.
+
+**A drain no longer turns to a pickle,** since [that may lose state](K4-pickle-is-trusted.md#no-pickle-that-was-not-asked-for). So `old_actor_is_drained_to_lesser_machines.py` waits again.

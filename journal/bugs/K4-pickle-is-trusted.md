@@ -67,4 +67,4 @@ Five ways still led to one: a file that native code had open for update, `shared
 and the cancellation of a generator method. All are gone, since [a cut](../cuts.md) now covers such a reply. An actor that can have no snapshot keeps all its calls, so its log grows where a pickle had cut it. Its owner is told.
 The test is `test_an_actor_that_can_have_no_snapshot_keeps_its_calls_and_is_not_pickled`.
 
-A drain to machines that no image fits still uses a pickle, since the actor would otherwise wait for ever, and it now warns. That leaves a GPU, for which nothing has been tried, since none could be had.
+Two more were kept at first, as if the user had asked: a drain to machines that no image fits, and `savepoint()` where there can be no snapshot. But neither asks to lose state. The one now waits and the other warns. That leaves a GPU, for which nothing has been tried, since none could be had.

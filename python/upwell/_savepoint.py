@@ -8,8 +8,8 @@ from upwell._process import process
 def savepoint() -> None:
     """Lets an actor's method go on from this line after a failure, instead of from its beginning.
 
-    Put it in the `while` loop of a method that runs for long. Every few seconds there is then a snapshot or, failing
-    that, a pickle of the actor together with the method's variables. In between it costs a look at the clock.
+    Put it in the `while` loop of a method that runs for long. Every few seconds there is then a snapshot or, for an
+    actor that has pickles, one with the method's variables too. In between it costs a look at the clock.
 
     It is needed only where you are warned that there can be no snapshot, as on a GPU. If it cannot work where it
     stands, a warning says why. Outside an actor it does nothing.

@@ -53,7 +53,7 @@ class HostedActor:
     _instance: Any = None
     _why_no_pickle: Exception | None = None
     _why_no_image: str | None = None
-    """For one that has turned to pickles."""
+    """For one that has turned to pickles, on opening a GPU that it had not reserved."""
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
     has_unsaved_noise = False
@@ -237,13 +237,7 @@ class HostedActor:
     def has_images_with_replies(self) -> bool:
         return self.background is None and not self.settings.keeps_no_history and not self.uses_pickles()
 
-    def turn_to_pickles(self, why_no_image: str) -> None:
-        """For a GPU, or where `upwell.savepoint()` or a drain has asked for a checkpoint of either kind."""
-        self._why_no_image = why_no_image
-        if self.settings.checkpoint == "snapshot":
-            self.warn_of_no_pickle(f"can have no snapshot either ({why_no_image})", "snapshot")
-
-    def warn_of_no_image(self, reason: Exception) -> None:
+    def warn_of_no_image(self, reason: Exception | str) -> None:
         if self.uses_pickles() or self.settings.checkpoint == "snapshot":
             return self.warn_of_no_pickle(f"can have no snapshot either ({reason})", "snapshot")
         self.warn(
@@ -255,8 +249,9 @@ class HostedActor:
     def look_for_gpu(self) -> None:
         """One that it has not reserved."""
         if not self.uses_gpu and gpus.is_in_use():
-            self.uses_gpu = True
-            self.turn_to_pickles("it uses a GPU")
+            self.uses_gpu, self._why_no_image = True, "it uses a GPU"
+            if self.settings.checkpoint == "snapshot":
+                self.warn_of_no_image(self._why_no_image)
 
     def is_due_for_gpu(self, run: Run) -> bool:
         """A GPU adds in no fixed order, so no call is left to a replay, unless the user has chosen that."""

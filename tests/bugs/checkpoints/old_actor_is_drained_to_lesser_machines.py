@@ -1,4 +1,5 @@
-# Bug K2: fixed.
+# Bug K2: open.
+# Symptom: "got GetTimeoutError, expected"
 """A plain counter has had more calls than its fallback keeps. The machines are replaced, one drain at a time, by ones
 without AVX2. None can restore its image, so it waits for ever. It should go on there."""
 

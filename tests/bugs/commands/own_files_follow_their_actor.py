@@ -109,6 +109,7 @@ def main():
     start_machines()
     kinds = [kind for kind in Counter.__subclasses__() if kind.__name__ in sys.argv or len(sys.argv) < 2 + CONTROL]
     names = {f"{kind.__name__} {way}": (kind, way) for kind in kinds for way in ("auto", "every_call")}
+    names |= {"Database pickle": (Database, "pickle")} if Database in kinds else {}
     actors = {
         name: on(4, ray.remote(num_cpus=0, checkpoint=way)(kind)).remote(OWN / name)
         for name, (kind, way) in names.items()
@@ -122,7 +123,8 @@ def main():
     def are_checkpointed():
         add()
         time.sleep(0.2)
-        return all(row["restores_from"] != "constructor" for row in actor_rows())
+        # No image holds a database on such a disk, so the actor that has not asked for pickles is replayed.
+        return [row["label"] for row in actor_rows() if row["restores_from"] == "constructor"] in ([], ["Database"])
 
     assert until(are_checkpointed, 60), [row for row in actor_rows() if row["restores_from"] == "constructor"]
     add()

@@ -68,6 +68,7 @@ _QUIET_TASK_S = 60.0
 """Nobody is told that a younger task can have no savepoint."""
 _QUIET_MISHAPS = 4
 """A machine that was asked, or the process that was writing, may just have died."""
+_MARK_IT = 'Call upwell.savepoint() in its loop and, unless it has a GPU, give it checkpoint="pickle".'
 _TURNED_OFF = "snapshots are turned off"
 
 
@@ -157,7 +158,7 @@ class Snapshotter:
         is_urgent = order.is_pressing or process.actor.settings.checkpoint == "snapshot"
         first_after_s = 0 if is_urgent else _FIRST_BETWEEN_CALLS_S
         if order.is_tied:
-            return self._take_or_turn_to_pickles()
+            return self._take_for_other_machines()
         # A replay from before it locked or closed a file would meet its own writes, or undo those of others.
         has_other_files = not self._pace.failures and self.locked_files.has_others(is_thorough=True)
         is_last_chance = (order.is_leaving or has_other_files) and not self._is_busy()
@@ -167,18 +168,16 @@ class Snapshotter:
         is_news &= process.actor.uses_pickles() and not process.actor.background
         return is_news and not self._is_busy() and self._take(None, is_rehearsal=True)
 
-    def _take_or_turn_to_pickles(self) -> bool:
+    def _take_for_other_machines(self) -> bool:
         """The machines that agreed to its last image may all have been replaced. True in a restored process."""
         self._await_writer()
         self._writing.machines.forget_answers()
         if self._has_lull() and self._take(None):
             return True
         self._await_writer()
-        if (actor := process.actor) and (objection := self._writing.machines.last_objection):
-            had_images = not actor.uses_pickles()
-            actor.turn_to_pickles(objection)
-            if had_images and actor.uses_pickles():
-                actor.warn("drain", f"is drained as a pickle, which has only its objects, since {objection}.")
+        if process.actor and not process.actor.uses_pickles() and (objection := self._writing.machines.last_objection):
+            news = f"is being drained, but {objection}. If it cannot be replayed, it waits for a machine that fits."
+            process.actor.warn("drain", news)
         return False
 
     def _has_lull(self) -> bool:
@@ -613,10 +612,6 @@ class Snapshotter:
         Noise.forget_images()
         actor = process.actor
         is_mishap = getattr(reason, "is_passing", not isinstance(reason, Declined))
-        if actor and run and run is actor.marked_run and not actor.uses_pickles() and memory.has_room_for_pickle():
-            if self._pace.failures >= _TRIES or not is_mishap:
-                actor.turn_to_pickles(str(reason))
-            return
         if actor and not actor.uses_pickles() and (actor.is_replying or (run is None and self._pace.failures < _TRIES)):
             return  # A reply is given a cut instead.
         if is_mishap and self._pace.failures < _QUIET_MISHAPS:
@@ -628,7 +623,7 @@ class Snapshotter:
             assert process.actor is not None
             return process.actor.warn_of_no_image(reason)
         may_mark = process.actor and not process.is_script
-        cure = "Call upwell.savepoint() in its loop." if may_mark else f"{VARIABLE}=off silences this."
+        cure = _MARK_IT if may_mark else f"{VARIABLE}=off silences this."
         warning = (
             f"{subject} runs for long, and can have no snapshot, since {reason}. So all that it does is kept, and a "
             f"recovery would take as long as that did: `upwell list actors` shows both for an actor. {cure}"
