@@ -35,3 +35,4 @@ DuckDB and LMDB in a task are still open (`task_adds_to_databases_twice.py`).
 **Those now have [a cut ahead of each write](../covered-changes.md)** (`unlogged_writes_are_made_once.py`). What is left is a job that can have no cut (`task_with_no_cuts_adds_rows_twice.py`), or that has waited too long for them.
 
 That limit has gone. And a library that keeps the interpreter while its thread writes is now [made to lend it](../covered-changes.md) (`library_keeps_the_interpreter_while_it_writes.py`).
+A job with no cut now fails before it repeats such a write (`job_with_no_cuts_repeats_nothing.py`). That costs a program whose repeat would have been harmless.

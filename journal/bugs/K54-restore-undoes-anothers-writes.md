@@ -50,3 +50,6 @@ Without the copy the actor is ended, and both earlier rows stay. To hide the nam
 **The later fix.** [A cut goes ahead of unlocking or closing the file](../covered-changes.md), which ends the last two cases. The first is left: `waiter_takes_a_dead_actors_lock.py`.
 
 **Workers now [wait for a dead holder](../reserved-locks.md)** (`task_waits_for_a_dead_holders_lock.py`, `jobs_take_turns_at_a_lock_through_kills.py`). What is left is a process that is no worker.
+
+**No system could help if the holder's machine is lost, and the other process runs none of its code.** The file server frees the lock, and no other machine could have held it too. The other then commits on top of half of what the holder does under one lock.
+No run without a failure has that order. To undo the other loses confirmed data, and to go on with a stale memory damages the file. So the holder fails, and a task now raises where it had written again.

@@ -552,6 +552,10 @@ class CoveredChanges:
         """Ahead of listing the files. The process's token, and the descriptor that is giving up its locks, or -1."""
 
     @staticmethod
+    def add_savers(count: int) -> None:
+        """While there are any, a library's threads may make new files and folders with no cut."""
+
+    @staticmethod
     def doomed() -> list[str]:
         """The paths whose files a system call is about to remove or replace."""
 

@@ -38,6 +38,7 @@ impl Change {
     fn of(call: &Syscall) -> Option<Self> {
         let Some((kind, arguments)) = calls::by_path(call) else { return Change::to_descriptor(call) };
         let argument = match kind {
+            ByPath::Make if held::has_saver() => None,
             ByPath::Open { flags } if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => arguments.first(),
             ByPath::Remove | ByPath::Move => arguments.first(),
             // A link that rests on no draw is left to be made again, since programs mark their first attempt by one.

@@ -41,6 +41,8 @@ static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
 /// The inodes of the files with covered changes, but for logs, until they are unlocked or closed.
 static CHANGED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 static COVERING: Mutex<BTreeSet<libc::pthread_t>> = Mutex::new(BTreeSet::new());
+/// Stand-ins that are making a logged change by way of a library, which may use its threads for that.
+static SAVERS: AtomicI32 = AtomicI32::new(0);
 static DOOMED: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -89,6 +91,11 @@ impl Drop for Doomed {
         let mut doomed = lock(&DOOMED);
         doomed.iter().position(|path| *path == self.0).map(|place| doomed.swap_remove(place));
     }
+}
+
+/// If so, the new files and folders of a library's threads need no cuts.
+pub fn has_saver() -> bool {
+    SAVERS.load(SeqCst) > 0
 }
 
 pub fn restores() -> u64 {
@@ -285,6 +292,11 @@ impl CoveredChanges {
     #[staticmethod]
     fn admit_changes() -> bool {
         barrier::open()
+    }
+
+    #[staticmethod]
+    fn add_savers(count: i32) {
+        SAVERS.fetch_add(count, SeqCst);
     }
 
     #[staticmethod]

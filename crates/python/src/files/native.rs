@@ -458,6 +458,7 @@ pub fn handle_descriptor(call: &Syscall, is_stand_ins: bool) -> Option<i64> {
     drop(state);
     if !is_logged {
         note_unlogged_use(&session.path);
+        (!is_stand_ins && !session.is_writable()).then(|| super::untaped::note_file(&session.path, false));
         session.end_logging();
     }
     result

@@ -1,15 +1,15 @@
 //! Notices that a replay is about to make a change again which no tape has. That takes a job that could have no cut ahead
 //! of it, or whose last cut was of no use.
 //!
-//! A step's tape names each file that has had such a change. The node is told before a later attempt changes one of those
-//! by what is in it now, and judges that as it does any replay that differs.
+//! A step's tape names each file that has had such a change. A later attempt fails before it changes one of those by what is in it
+//! now. So does one whose logged changes rested on a file that it can no longer read as it was.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use upwell_client::Site;
-use upwell_files::entries::{Entry, Place};
+use upwell_files::entries::{Entry, Place, Stamp};
 use upwell_protocol::TaskId;
 
 use super::tape::Tape;
@@ -17,6 +17,9 @@ use super::{held, sessions};
 
 /// The branch, and the site, of the entries that name those files.
 const CHANGED: u64 = 0x6368_616e_6765_6421;
+
+/// So many files that a step reads are known by their dates, since a tape moves between nodes in one piece.
+const MAX_STAMPED: usize = 50_000;
 
 /// A file's inode and birth.
 type Identity = (u64, u64);
@@ -28,6 +31,8 @@ struct Files {
     by_earlier_attempts: BTreeSet<Identity>,
     /// Since the last image.
     by_this_attempt: BTreeSet<Identity>,
+    /// The sites of those that it has read since then.
+    read: BTreeSet<u64>,
     /// This attempt has read one that an earlier attempt went on to change.
     has_read_ahead: bool,
 }
@@ -58,14 +63,35 @@ fn running_tapes() -> Vec<Tape> {
 
 /// A replay from an image is given only the entries that follow it.
 pub fn handle_image() {
-    steps().values_mut().for_each(|files| files.by_this_attempt.clear());
+    steps().values_mut().for_each(|files| (files.by_this_attempt, files.read) = Default::default());
 }
 
-/// For a file that is about to be read with nothing to record that.
-pub fn note_read(path: &Path) {
-    running_tapes();
-    for files in steps().values_mut().filter(|files| !files.by_earlier_attempts.is_empty()) {
-        files.has_read_ahead |= files.by_earlier_attempts.contains(&sessions::place_of(path).file);
+/// For a file that is about to be read with nothing to record that. The tape is given its size and its date, unless it
+/// `is_writable`: a library that finds its own change there may well leave it at that.
+pub fn note_read(path: &Path, stamp: Stamp, is_writable: bool) {
+    let site = Site::of(&(CHANGED, path.as_os_str()));
+    for tape in running_tapes() {
+        let mut steps = steps();
+        let files = steps.entry(tape.step).or_default();
+        let has_earlier = !files.by_earlier_attempts.is_empty();
+        files.has_read_ahead |= has_earlier && files.by_earlier_attempts.contains(&sessions::place_of(path).file);
+        let is_first = !is_writable && files.read.len() < MAX_STAMPED && files.read.insert(site.0);
+        drop(steps);
+        is_first.then(|| tape.as_branch(CHANGED, || compare(tape, site, path, stamp)));
+    }
+}
+
+/// A task whose calls all come out the same might as well have read the later file. That is not so for its changes,
+/// which are not compared. The job's own file may have been made again, with a new date.
+fn compare(tape: Tape, site: Site, path: &Path, stamp: Stamp) {
+    let (has_changes_ahead, is_in_place) = (!tape.is_past_changes(), |place| sessions::is_in_place(place, path));
+    match tape.recall(site) {
+        Some(Entry::Opened { stamp: first, .. }) if first == stamp => {}
+        Some(Entry::Opened { place, .. }) if has_changes_ahead && is_in_place(place) && !super::is_own(path) => {
+            tape.give_up(format!("the file {} is not what it was when it was first read", path.display()));
+        }
+        Some(_) => tape.report_read_afresh(),
+        None => tape.record(site, &Entry::Opened { token: 0, is_new: false, stamp, place: sessions::place_of(path) }),
     }
 }
 
@@ -88,7 +114,8 @@ pub fn note_change(path: &Path, manner: Manner) -> Vec<Tape> {
         let is_news = file != Identity::default() && files.by_this_attempt.insert(file);
         drop(steps);
         tape.as_branch(CHANGED, || {
-            is_repeat.then(|| tape.report_repeat(path));
+            let reason = || format!("it came to changes to {} that it had made before, with no cut", path.display());
+            is_repeat.then(|| tape.give_up(reason()));
             if is_news {
                 tape.record(Site(CHANGED), &Entry::Opened { token: 0, is_new: false, stamp: (0, 0), place });
                 tape.send();

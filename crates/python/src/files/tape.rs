@@ -1,6 +1,5 @@
 //! The calling thread's tape, for a thread that stands in a system call.
 
-use std::path::Path;
 use std::ptr;
 
 use pyo3::ffi;
@@ -98,9 +97,14 @@ impl Tape {
         if cutting::has_begun() { self.send() } else { _ = self.save() }
     }
 
-    /// It returns once the node has judged that, unless that has ended this process.
-    pub fn report_repeat(self, path: &Path) {
-        let reason = format!("it came to changes to {} that it had made before, with no cut", path.display());
+    /// From now on the step fails if its calls differ from those that it had made.
+    pub fn report_read_afresh(self) {
+        self.recorder.0.map(|session| Performer(session).report_read_afresh());
+    }
+
+    /// The replay cannot go on rightly. This returns only if the job has asked to go on regardless.
+    pub fn give_up(self, reason: String) {
+        self.report_read_afresh();
         let report = |session| Performer(session).report_divergence(reason).and_then(|()| session.flush(&InSyscall));
         self.recorder.0.map(report);
     }

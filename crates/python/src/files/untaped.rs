@@ -29,6 +29,14 @@ pub fn note_read() {
     HAS_READ.store(true, SeqCst);
 }
 
+/// It is about to be read.
+pub fn note_file(path: &Path, is_writable: bool) {
+    if let Some(file) = fs::metadata(path).ok().filter(fs::Metadata::is_file) {
+        note_read();
+        repeats::note_read(path, opened::stamp_of(&file), is_writable);
+    }
+}
+
 pub fn has_read() -> bool {
     HAS_READ.load(SeqCst)
 }
@@ -77,20 +85,16 @@ pub fn handle_question(call: &Syscall) -> Option<()> {
 
 /// For a question about a path. A folder that native code makes is made again.
 pub fn handle_status(path: &Path) -> Option<i64> {
-    (!has_read() && native::is_for_tape(path) && !path.is_dir()).then(note_read);
+    (!has_read() && !held::has_saver() && native::is_for_tape(path) && !path.is_dir()).then(note_read);
     None
 }
 
 /// The result, unless the call is to be made as any other is.
 pub fn open(call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
-    let is_followed = !upwell_interpose::is_in_handler() && !cutting::is_unrecorded();
+    let is_followed = !upwell_interpose::is_in_handler() && !cutting::is_unrecorded() && !held::has_saver();
     (is_followed && native::is_for_tape(path) && cutting::gate().is_some()).then_some(())?;
-    let is_file = fs::metadata(path).ok().map(|it| it.is_file());
-    if flags & libc::O_TRUNC == 0 || is_file == Some(false) {
-        if flags & libc::O_ACCMODE != libc::O_WRONLY && is_file == Some(true) {
-            note_read();
-            repeats::note_read(path);
-        }
+    if flags & libc::O_TRUNC == 0 || fs::metadata(path).is_ok_and(|it| !it.is_file()) {
+        (flags & libc::O_ACCMODE != libc::O_WRONLY).then(|| note_file(path, flags & libc::O_ACCMODE == libc::O_RDWR));
         return None;
     }
     cover_reads();

@@ -17,7 +17,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from upwell._native import Noise
+from upwell._native import CoveredChanges, Noise
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded
 from upwell._worker.inputs import disks, entropy, folders, handles, made, outside, owned, questions
@@ -282,9 +282,11 @@ class _Change:
         def change() -> _Done:
             since_s = 0 if was_begun else time.time() - _SKEW_S
             outer = _stem.set(request.intent.stem if request.intent else "")
+            CoveredChanges.add_savers(savers := int(self._name in _SAVERS))
             try:
                 value = self._resume(request.intent) if was_begun else self._act()
             finally:
+                CoveredChanges.add_savers(-savers)
                 _stem.reset(outer)
             if not is_idle:
                 self._sync(value, since_s)
