@@ -154,6 +154,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F570](bugs/F570-replay-wrote-to-anothers-file.md): a replay wrote to another machine's own file.
 - [F865](bugs/F865-commands-appended-twice.md): a task that appended by commands added rows twice.
 - [F910](bugs/F910-open-file-lost-its-name.md): a cut named a file that its own next change took away.
+- [F911](bugs/F911-call-saw-a-later-calls-file.md): a replayed call saw the file that a later one had made.
 - [F571](bugs/F571-images-copied-a-shared-log.md): each image had a copy of a log that others shared.
 - [F572](bugs/F572-bind-mounts-look-alike.md): a job's files were not put back on another bind mount of the same file system.
 - [F600](bugs/F600-own-folder-and-a-shared-file.md): a task with a folder on a lost disk adds an episode twice.

@@ -23,7 +23,7 @@
 - **To unlock or close is a change too.** That cut does not count on the lock, so a file can be lent.
 - **A cut needs the interpreter,** which a caller may hold while it waits for the very thread that writes. That caller's futex is woken in vain, and as it waits again the net has it lend the interpreter (`files/lending.rs`).
   No signal is needed. If it spins or waits on a pipe, the thread gives up after 2 s, and sooner each time.
-- **No thread changes a file between a cut's copy of the job's own files and its pause** (`files/barrier.rs`). `NpzSpool-async-storm` had come back with an empty file that its memory had written.
+- **No thread changes a file between a cut's copy of the job's own files and its pause** (`files/barrier.rs`). That race was found by reading. It was taken for the cause of `NpzSpool-async-storm`, which was [another](bugs/F911-call-saw-a-later-calls-file.md).
 - **Waiting has no limit,** though a million small commits take hours. It had one at first, of 20 s and nine tenths of the time, beyond which a task repeated its writes in silence.
 - **A change that has no cut is not repeated unseen.** The step's tape names the file by its inode and birth, and a replay that is about to change it again has differed (`files/repeats.rs`).
 

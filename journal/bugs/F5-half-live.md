@@ -33,3 +33,6 @@ from its thirtieth if room was kept for checkpoints.
 **What is too much to keep is now noise,** so a savepoint goes ahead of the next output, however much the task holds. A job that keeps another's file mapped takes cuts, as one with a library's thread does (`mapped_input_changes_under_a_replay.py`).
 
 **A large writable map** now calls for cuts too, with each output and with any store after a wait ([stores to maps](../stores-to-maps.md)).
+
+**A task no longer mixes two versions.** Once it has read a file that differs, it fails if any call differs too, or if logged changes lie ahead. A file that a library's thread reads is known for that by its size and date.
+A savepoint in place of a refused file was weighed and not built. An image needs the same room, and each try would hold an output up for seconds.

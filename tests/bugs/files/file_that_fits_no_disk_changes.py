@@ -1,7 +1,7 @@
 # Bug F5: open.
-# Symptom: "totals: got [1, 0, 1], expected"
+# Symptom: "totals: got ['NondeterminismError"
 """A task reads a file that the disks have no room to record, and reports what it found. The file is changed, and the
-task's worker dies. The replay reads the new file. Right: the task returns what it reported."""
+task's worker dies. The replay reads the new file, and fails. Right: the task returns what it reported."""
 
 from harness import *
 from _tools import *

@@ -694,7 +694,7 @@ class Handle:
     def _tell(self) -> None:
         if not self._has_told:
             self._has_told = True
-            outside.report_change(f"the file {self._name}")
+            outside.report_changed_file(self._name)
 
 
 def is_regular(descriptor: int) -> bool:

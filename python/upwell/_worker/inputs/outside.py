@@ -51,6 +51,10 @@ _taped: tuple[bytes | None, int] = None, 0
 """The latest step, and how much it has put on its tape."""
 _bytes_read = _saves = 0
 _is_unrecorded = False
+_doubted: bytes | None = None
+_askers: set[bytes | None] = set()
+"""Up to two of the overlapping calls that have used the outside since the last save. A replay of one would see what
+another goes on to change."""
 restores = 0
 """How often this process has gone on from a cut."""
 is_cut_in_reserve = False
@@ -201,6 +205,8 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, f
     """For the sake of a change, which may be to just one `path`. An empty one stands for a memory map."""
     global _saves
     _saves += 1
+    if waits:
+        _askers.clear()
     Noise.look_at_threads()
     if is_in_unrecorded_task():
         if waits and _is_asked_by_user():  # A library's own files may have other names in each process.
@@ -221,8 +227,12 @@ def _is_asked_by_user() -> bool:
 
 
 def doubt_changes_ahead() -> None:
-    """Those that are logged may hold what a task has now read afresh. It goes on from any cut in reserve."""
-    if is_in_unrecorded_task() and Recorder.has_changes_ahead():
+    """Those that are logged may hold what a task has now read afresh. It goes on from any cut in reserve.
+
+    If there was none the first time, a later one is this very attempt's."""
+    global _doubted
+    if is_in_unrecorded_task() and _doubted != _recording.step_with_unrecorded and Recorder.has_changes_ahead():
+        _doubted = _recording.step_with_unrecorded
         Performer(attached().session).report_doubt()
 
 
@@ -252,6 +262,7 @@ def save_news(path: str | None = None, *, only_reads: bool = False) -> None:
     if (
         (here.strand and here.strand.is_background)
         or (Recorder.usage() or (1,))[0]
+        or len(_askers) > 1
         or CoveredChanges.has_untaped_reads()
         or (Noise.has_new_draw() and not only_reads)
     ):
@@ -321,6 +332,8 @@ def touch(read_bytes: int = 0) -> None:
     """`read_bytes` are those that the kernel has counted, and that a replay will be given."""
     global _bytes_read
     _bytes_read += read_bytes
+    if process.actor and process.actor.background and len(_askers) < 2:
+        _askers.add(branch.step if (branch := Recorder.branch()) else None)
     Recorder.confirm_past()
     Recorder.decide(_TOUCHED, True)  # So that the call's end is looked at.
 
@@ -342,3 +355,14 @@ def take_reads() -> tuple[int, bool]:
 def report_change(what: str) -> None:
     if process.is_worker:
         Performer(attached().session).report_divergence(f"{what} is not what it was when it was first read")
+
+
+def report_changed_file(path: str) -> None:
+    """A task whose calls all come out the same might as well have read the later file, so it fails only if one differs.
+    Changes are not compared, so it fails at once if any lie ahead."""
+    if process.is_worker:
+        if not (has_changes_ahead := Recorder.has_changes_ahead()):
+            report_change(f"the file {path}")
+        Performer(attached().session).report_read_afresh()
+        if has_changes_ahead:
+            report_change(f"the file {path}")
