@@ -22,7 +22,7 @@ def seconds_of_loop_and_node():
 
 def main():
     address = up(1, 2)
-    (name,) = node_sockets()
+    (name,) = [it for it in node_sockets() if "-keys" not in it]
     driver = script(
         "driver.py",
         f"""
