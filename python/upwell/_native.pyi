@@ -738,6 +738,10 @@ class Noise:
         """Whether there is any that is unsaved. If so, the saves of changes take cuts along from now on."""
 
     @staticmethod
+    def before_fork() -> None:
+        """Passes the output gate."""
+
+    @staticmethod
     def has_new_draw() -> bool:
         """Whether native code has drawn entropy since the last logged change."""
 

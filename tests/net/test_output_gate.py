@@ -26,6 +26,13 @@ def by_pythons_file(native, folder):
     (folder / str(native.draw())).write_text("x")
 
 
+def by_a_fork(native, folder):
+    path = bytes(folder / str(native.draw()))
+    if not (child := os.fork()):
+        os._exit(abs(ctypes.CDLL(None).mkdir(path, 0o700)))
+    os.waitpid(child, 0)
+
+
 def in_thread(native, folder):
     native.change_in_thread()
 
@@ -65,6 +72,7 @@ def change(library, folder, source, kind, act):
         ("entropy", "file", at_once),
         ("entropy", "command", at_once),
         ("entropy", "folder", by_python),
+        ("entropy", "folder", by_a_fork),
         ("device", "file", at_once),
         ("clock", "command", at_once),
         ("clock", "file", in_thread),

@@ -59,6 +59,7 @@ def begin() -> None:
         faulthandler.register(_TRACE_SIGNAL, _trace, all_threads=False)
         Noise.trace(_trace, _TRACE_SIGNAL)
     Noise.start_net()
+    os.register_at_fork(before=Noise.before_fork)  # So late that it runs ahead of those that take locks.
     Noise.set_excuse(Excuse.ALL)  # But for while it runs the user's code.
 
 

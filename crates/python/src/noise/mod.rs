@@ -271,6 +271,11 @@ impl Noise {
     }
 
     #[staticmethod]
+    fn before_fork() {
+        output_gate::hold_pythons_fork();
+    }
+
+    #[staticmethod]
     fn has_new_draw() -> bool {
         output_gate::has_new_draw()
     }

@@ -3,10 +3,10 @@
 //! As a rule that takes the log: the step's submission, and every input on the job's tapes. A *draw* of entropy by native
 //! code is on no tape, so a change that lasts waits for a cut instead.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use upwell_client::{Gate, Performer, Recorder, Worker};
-use upwell_interpose::{Output, Syscall};
+use upwell_interpose::{Excuse, Output, Syscall};
 
 use super::draws;
 use crate::files::{self, cutting};
@@ -16,6 +16,7 @@ use crate::inputs;
 static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
 /// No logged change has followed that yet.
 static IS_DRAW_NEW: AtomicBool = AtomicBool::new(false);
+static PASSED_FORKS: AtomicU32 = AtomicU32::new(0);
 
 pub fn note_draw() {
     [&HAS_DRAWN, &IS_DRAW_NEW].iter().for_each(|flag| flag.store(true, SeqCst));
@@ -48,8 +49,22 @@ pub fn take_draw() -> bool {
     has_drawn() && HAS_DRAWN.swap(false, SeqCst)
 }
 
+/// By the time of its system call, the interpreter has taken locks that a cut needs. So it passes here instead.
+pub fn hold_pythons_fork() {
+    let excuse = upwell_interpose::set_excuse(Excuse::None);
+    upwell_interpose::set_excuse(excuse);
+    if upwell_interpose::is_up() && !upwell_interpose::is_claimed() && excuse <= Excuse::Inputs {
+        hold(&Syscall { number: libc::SYS_clone3, arguments: [0; 6], caller: 1, is_claimed: false }, Output::Lasting);
+        PASSED_FORKS.fetch_add(1, SeqCst);
+    }
+}
+
 /// For a call that nothing logs.
 pub fn hold(call: &Syscall, output: Output) {
+    let is_c_librarys_fork = call.caller == 0 && output == Output::Lasting;
+    if is_c_librarys_fork && PASSED_FORKS.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1)).is_ok() {
+        return;
+    }
     let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
     // Every process that went on from a cut just here would end at once.
     if signals_itself(call) && Gate(session).is_armed() {
