@@ -11,6 +11,7 @@ import sys
 import time
 
 from ..training.engines import Engine
+from ..training.start import start_time
 from .run import Plan, Run
 
 
@@ -28,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
         help="tasks a second for each node, or 0 to measure only costs and the network (default: 750)",
     )
     add("--producers", type=int, default=5, help="on a node that has the mean rate (default: 5)")
-    add("--start-at", type=float, default=time.time() + 15, metavar="UNIX_TIME", help="(default: in 15 s)")
+    add("--start-at", type=start_time, default=str(time.time() + 15), metavar="UNIX_TIME", help="(default: in 15 s)")
     add("--seconds", type=int, default=60, help="how long to measure (default: 60)")
     add("--expect-fault", action="store_true")
     add("--fault-at", type=int, metavar="SECONDS", help="when the first is expected (default: half way)")
@@ -42,8 +43,9 @@ def main() -> int:
     options = vars(parse_arguments())
     engine = Engine(options.pop("engine"), options["declared"])
     engine.api.init(address=options.pop("address"))
-    plan = Plan(start_s=options.pop("start_at"), expects_fault=options.pop("expect_fault"), **options)
-    report = {"engine": engine.name, **vars(plan), **Run(engine, plan).perform()}
+    await_start = options.pop("start_at")
+    plan = Plan(start_s=0, expects_fault=options.pop("expect_fault"), **options)
+    report = {"engine": engine.name, **vars(plan), **Run(engine, plan).perform(await_start)}
     engine.api.shutdown()
     print(json.dumps(report))
     return 0 if report["right"] else 1

@@ -3,7 +3,8 @@
 import random
 import secrets
 import time
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -45,9 +46,9 @@ class Run:
         self._hosts = {node["NodeID"]: node["NodeManagerAddress"] for node in engine.api.nodes()}
         self._tasks: dict = {}
 
-    def perform(self) -> dict:
-        plan = self._plan
-        estates = self._build_estates() if plan.expects_fault else {}
+    def perform(self, await_start: Callable[[], float]) -> dict:
+        estates = self._build_estates() if self._plan.expects_fault else {}
+        plan = self._plan = replace(self._plan, start_s=await_start())
         if time.time() > plan.start_s - WARM_UP_S:
             raise SystemExit("The run was not ready by its start. Give it a later one.")
         window = (plan.start_s, plan.start_s + plan.calm_s)
@@ -63,6 +64,7 @@ class Run:
         tallies = self._get(self._on_each(dict.fromkeys(survivors if producers else [], summing), rate.tally)).values()
         each_second = sum((tally.returned_each_second for tally in tallies), np.zeros(plan.seconds, int))
         report = {
+            "start_s": plan.start_s,
             "nodes": len(self._nodes),
             "offered_per_s": round(plan.per_node * len(self._nodes)),
             "per_s": round(float(each_second[: int(plan.calm_s)].mean())),

@@ -21,11 +21,14 @@ from . import faults, network, vitals
 from .faults import Timetable, Victims
 
 LAUNCH_S = 8
-"""For a driver to start, and to reach every node."""
+"""For a driver to reach every node."""
 LOOK_AHEAD_S = 3
 """Checkpoints are counted this long before the first fault."""
 OVERTIME_S = last_episodes_patience_s(sections=2) + 2 * LAST_FETCH_TIMEOUT_S + 60
 """A driver is stopped this long after its timetable has ended. Its own waits leave it a minute to check its answers."""
+
+Report = Callable[[], dict | None]
+"""Waits for a driver to end."""
 
 
 @dataclass(frozen=True)
@@ -35,7 +38,6 @@ class Settings:
     timetable: Timetable
     simulators_each: float
     depth: int
-    chains_s: float
     warm_up_s: float
     rate_s: int
     logged_rate: float
@@ -102,50 +104,55 @@ class Script:
         settings, timetable, self._runs = self._settings, self._settings.timetable, self._runs + 1
         leaders = dict(self._barrier.gather(self._is_first and experiments.leaders(self._host))[0])
         self._victims = Victims.draw(len(self._addresses), self._host.nodes_each, settings.seed + self._runs, leaders)
-        launch_s = self._barrier.gather(time.time())[0] + settings.chains_s
-        start_s = launch_s + settings.warm_up_s
-        self._note("timetable", {"start_s": start_s, **vars(timetable), **vars(self._victims)})
-        chains = self._drive(
+        chains = self._launch(
             "fleet",
-            start_s,
             (timetable.machines_die + 2 * timetable.cut) // 3,
             *("--per-node=0", "--expect-fault", f"--fault-at={timetable.nodes_die}"),
             *(f"--depth={settings.depth}", "--hoard=2"),
         )
-        time.sleep(max(0, launch_s - time.time()))
         stages = timetable.nodes_die, timetable.machines_die, timetable.cut, timetable.heal
-        training = self._drive(
+        training = self._launch(
             "training",
-            start_s,
             timetable.end,
             *("--json", f"--share={settings.simulators_each}", *flags, "--faults-at", *map(str, stages)),
         )
+        start_s = self._barrier.gather(time.time())[0] + settings.warm_up_s
+        self._note("timetable", {"start_s": start_s, **vars(timetable), **vars(self._victims)})
+        chains_report, training_report = chains(start_s), training(start_s)
         with ThreadPoolExecutor() as pool:
             looking = pool.submit(vitals.checkpoint_ages_s, self._host, start_s + timetable.nodes_die - LOOK_AHEAD_S)
             testimony = faults.suffer(self._host, self._victims, timetable, start_s)
         checkpoints = vitals.sum_up_ages([age for ages in self._barrier.gather(looking.result()) for age in ages])
         self._note("checkpoints", checkpoints)
-        report = {"fleet": chains(), "training": training(), "checkpoints": checkpoints, "victims": vars(self._victims)}
-        return report | {"witnesses": [each for each in self._barrier.gather(testimony) if each]}
+        report = {"fleet": chains_report(), "training": training_report(), "checkpoints": checkpoints}
+        witnesses = [each for each in self._barrier.gather(testimony) if each]
+        return report | {"victims": vars(self._victims), "witnesses": witnesses}
 
     def _rate(self, seconds: int, *flags: str) -> dict:
         before = experiments.tasks_started(self._host)
-        fleet = self._drive("fleet", time.time() + 2 * LAUNCH_S, seconds, *flags)()
+        fleet = self._launch("fleet", seconds, *flags)(time.time() + 2 * LAUNCH_S)()
         self._barrier.gather()
         logged = sum(self._barrier.gather(experiments.tasks_started(self._host) - before))
         made = fleet and fleet["offered_per_s"] * (seconds + WARM_UP_S)
         return {"fleet": fleet, "share_logged": fleet and round(min(1, logged / made), 4)}
 
-    def _drive(self, program: str, start_s: float, seconds: int, *flags: str) -> Callable[[], dict | None]:
-        """Starts a driver if this is the first host. What it returns waits for the driver's report."""
+    def _launch(self, program: str, seconds: int, *flags: str) -> Callable[[float], Report]:
+        """Starts a driver if this is the first host, and waits until it is ready. What it returns sets its start."""
         if not self._is_first:
-            return lambda: None
-        common = f"--engine={self._host.engine}", f"--address={self._host.address}", f"--start-at={start_s}"
+            return lambda _start_s: lambda: None
+        common = f"--engine={self._host.engine}", f"--address={self._host.address}", "--start-at=-"
         command = [sys.executable, "-m", f"benchmarks.{program}", *common, f"--seconds={seconds}", *flags]
         with open(self._settings.out / f"{program}.log", "ab") as log:
-            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, start_new_session=True)
+            process = subprocess.Popen(command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
+        began_s, is_ready = time.time(), b"ready\n" in process.stdout
+        self._note(f"{program} launched", {"is_ready": is_ready, "took_s": round(time.time() - began_s)})
 
-        def report() -> dict | None:
+        def start(start_s: float) -> Report:
+            if is_ready:
+                process.stdin.write(f"{start_s}\n".encode())
+            return lambda: report(start_s)
+
+        def report(start_s: float) -> dict | None:
             left_s = max(1, start_s + seconds + OVERTIME_S - time.time())
             try:
                 summary = experiments.summary(process.communicate(timeout=left_s)[0])
@@ -156,4 +163,4 @@ class Script:
             self._note(program, summary or {"exit_status": process.returncode, **vitals.what_waits(self._host)})
             return summary
 
-        return report
+        return start

@@ -17,6 +17,7 @@ from .driver import SECTION_NODES, Driver
 from .engines import Engine
 from .figures import figures
 from .report import Progress, render
+from .start import start_time
 
 Cluster = clusters.UpwellCluster | clusters.RayCluster
 CORES = len(os.sched_getaffinity(0))
@@ -37,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--simulators", type=int, help="their number, in place of --share")
     add("--seed", type=int, default=random.randrange(10**6))
     add("--seconds", type=float, default=30, help="how long to measure, after warming up (default: 30)")
-    add("--start-at", type=float, metavar="UNIX_TIME", help="begin measuring then, and not once all are warm")
+    add("--start-at", type=start_time, metavar="UNIX_TIME", help="begin measuring then, and not once all are warm")
     add("--section-nodes", type=int, default=SECTION_NODES, help="the most nodes in a section (default: %(default)s)")
     add("--declared", action="store_true", help="pass deterministic=True wherever it is true")
     add("--mujoco", action="store_true", help="another job: real MuJoCo, which cannot be pickled, for the busy loops")
@@ -126,7 +127,7 @@ def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progres
 
     progress.say(f"training with {simulators} simulators for {args.seconds:g} s, seed {args.seed}")
     driver = Driver(engine, args.declared, args.seed, simulators, progress, args.section_nodes, physics_per_ms=rate)
-    window = driver.run(args.seconds, fault, args.start_at, faults_at_s=args.faults_at)
+    window = driver.run(args.seconds, fault, args.start_at and args.start_at(), faults_at_s=args.faults_at)
     if args.record:
         args.record.write_bytes(pickle.dumps(driver.records[0]))
     progress.say("replaying the schedule")
