@@ -102,8 +102,6 @@ class Script:
     def _main_job(self, *flags: str) -> dict:
         """Each node first makes a deep chain, which a survivor reads once its node has died."""
         settings, timetable, self._runs = self._settings, self._settings.timetable, self._runs + 1
-        leaders = dict(self._barrier.gather(self._is_first and experiments.leaders(self._host))[0])
-        self._victims = Victims.draw(len(self._addresses), self._host.nodes_each, settings.seed + self._runs, leaders)
         chains = self._launch(
             "fleet",
             (timetable.machines_die + 2 * timetable.cut) // 3,
@@ -116,6 +114,8 @@ class Script:
             timetable.end,
             *("--json", f"--share={settings.simulators_each}", *flags, "--faults-at", *map(str, stages)),
         )
+        leaders = dict(self._barrier.gather(self._is_first and experiments.leaders(self._host))[0])
+        self._victims = Victims.draw(len(self._addresses), self._host.nodes_each, settings.seed + self._runs, leaders)
         start_s = self._barrier.gather(time.time())[0] + settings.warm_up_s
         self._note("timetable", {"start_s": start_s, **vars(timetable), **vars(self._victims)})
         chains_report, training_report = chains(start_s), training(start_s)
