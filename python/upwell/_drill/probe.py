@@ -156,6 +156,7 @@ class Probe:
 
     def _die(self, subject: str, run: Run, job: bytes, state: dict[str, Likeness], kills_node: bool) -> None:
         """A job whose limits allow no crash loses its node instead, which counts against none."""
+        self.cuts.gate.open()  # Cuts are paused, and the flush would wait for one.
         self._session.flush()
         self._logbook.leave(job, state)
         self._write("killed", subject, run, "node" if kills_node else "worker")
