@@ -32,3 +32,8 @@ To let the last two travel as memory all the same was tried. Each map then came 
 So that was taken out. A restore would have to make one new file and point all of them at it. That was not tried, nor was a larger limit.
 
 **The later fix.** A removed file that is reached in several ways now travels as the memory that children share does, and comes back as one file. Every actor with a writable map now has images, and not only one with no pickle.
+
+**A cut ahead of the removal.** A child's changes now wait for cuts, and so does native code's removal of a map's file. That cut takes the file along (`actor_dies_as_its_maps_file_is_removed.py`).
+It cannot beyond 768 MB. And a command that then kills its own worker has the job replayed, so the older program is still open.
+
+A hard link would keep any file at no cost. But one that outlasts `rm -r` of every folder above also outlasts a cluster that is killed, and would then hold gigabytes unseen.

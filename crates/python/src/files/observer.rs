@@ -125,6 +125,8 @@ fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Opt
         }
     }
     note_ownership(&call, kind, arguments);
+    let losing = arguments.last().filter(|_| matches!(kind, ByPath::Remove | ByPath::Move));
+    let _doomed = losing.and_then(|it| protected::doom(&it.absolute(&call)?)).inspect(|_| covered::cover_past());
     let is_redirected = places.iter().any(Option::is_some);
     native::handle_path(&call, kind, arguments)
         .or_else(|| handle_unlogged(&call))

@@ -53,7 +53,7 @@ pub enum Cut<'a> {
 pub struct Delta<'a> {
     /// No cut holds this memory. A copy in the heap would be part of the next delta.
     pub bytes: &'a [u8],
-    /// Whether a machine that could restore the chain so far may be unable to now. See [`Cutter::requirements`].
+    /// Whether it needs more or less of a machine than the chain so far did. See [`Cutter::requirements`].
     pub has_new_needs: bool,
     pub figures: Figures,
 }

@@ -80,7 +80,10 @@ impl Surveyor {
         let was_needed = |place: usize, file: &NeededFile| {
             self.files.get(place).into_iter().chain(&self.files).any(|(old, _)| old.is_same_need(file))
         };
+        // A file that it has let go of may be removed next, and no restore must then ask for it.
+        let count = |files: &[(NeededFile, _)]| files.iter().filter(|(file, _)| !file.is_segment()).count();
         let has_new_needs = requirements != self.requirements
+            || count(&files) < count(&self.files)
             || files.iter().enumerate().any(|(place, (file, _))| !file.is_segment() && !was_needed(place, file));
         (self.files, self.requirements) = (files, requirements);
         Ok(Survey { items, carried, has_new_needs })

@@ -118,6 +118,7 @@ class HeldFiles:
         self.written = {it.path: Identity.of(it.path) for it in self._files if it.flags & os.O_ACCMODE}
         """Its next change may be to move one."""
         self.mapped = set(open_files.writable_maps() if Noise.has_net() and maps.has_any() else ())
+        self.mapped -= {it.path for it in self._doomed}
         updated = {it.path for it in self._files if it.is_updated} | self.mapped
         mapped = [it for it in _writable_maps() if it[0] in updated] if updated else []
         # Those who use a database share a table of its locks, which none of them counts on after a crash.

@@ -29,8 +29,6 @@ _IN_MEMORY = "/memfd:"
 _REMOVED = b" (deleted)"
 _STAND_IN = b"/memfd:shared-stand-in"
 """What a restore makes of a removed file."""
-_MAX_REMOVED_BYTES = 1 << 30
-"""Of a map that travels as memory."""
 _WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ (\S+ \d+) +(.*)$", re.MULTILINE)
 
 _mapped_files: set[bytes] = set()
@@ -84,7 +82,7 @@ def _removed_maps(files: list[_File], doomed: list[str]) -> tuple[list[_File], l
     removed = [it for it in files if it.path in names and it.status.st_nlink == (it.path in doomed)]
     alone = [it for it in removed if names.count(it.path) == paths.count(it.path) == 1]
     alone = [it for it in alone if not handles.find(it.descriptor) and not it.path.startswith(_IN_MEMORY)]
-    return [it for it in alone if it.status.st_size <= _MAX_REMOVED_BYTES], [it for it in removed if it not in alone]
+    return alone, [it for it in removed if it not in alone]
 
 
 def _opened(access: int) -> list[_File]:

@@ -40,6 +40,8 @@ type Stamp = Option<(u64, u64, i64)>;
 pub struct State {
     /// The one change that may be made with no further cut.
     permitted: Option<(Change, Sign)>,
+    /// A map's file, if the permitted change takes its name.
+    doomed: Option<held::Doomed>,
     /// Those that have been made, and whose children have yet to hear their results.
     made: Vec<(Change, i64)>,
     growing: Growing,
@@ -57,6 +59,7 @@ pub struct State {
 
 const NEW: State = State {
     permitted: None,
+    doomed: None,
     made: Vec::new(),
     growing: Growing::new(),
     scratch: Scratch::new(),
@@ -238,6 +241,8 @@ impl State {
         if made.is_none() && permit.is_none() && !is_admitted {
             self.scratch.prepare_for_cut();
             self.permitted = Some((change.clone(), change.sign()));
+            let losing = if change.deed == Deed::Remove { Some(&change.path) } else { change.target() };
+            self.doomed = losing.and_then(|it| crate::files::protected::doom(it));
             return Ok(Step::NeedsCut(call.thread));
         }
         self.forget_past();
@@ -252,6 +257,7 @@ impl State {
         };
         match (link.answer(call, &answer)?, answer) {
             (true, _) => {
+                self.doomed.take_if(|_| permit.is_some());
                 (flags & libc::O_TRUNC != 0).then(|| self.growing.begin(&change.path, PathBuf::new()));
                 self.note(call.command, &change, flags);
             }

@@ -13,7 +13,8 @@ mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
 use std::time::{Duration, Instant};
@@ -142,6 +143,12 @@ pub fn list() -> Vec<(usize, usize, usize)> {
 /// Ends the protection of the map that is there.
 pub fn release(address: usize) {
     calls::remove_maps(address..address + 1);
+}
+
+/// For a path that is about to be removed or replaced. If a map's file has it, cuts take that along while this lasts.
+pub fn doom(path: &Path) -> Option<held::Doomed> {
+    let is_mapped = spans::has_any() && path.symlink_metadata().is_ok_and(|it| spans::has_inode(it.ino()));
+    is_mapped.then(|| held::Doomed::begin(path.into()))
 }
 
 /// Whether a replay would read any of them as it is then, and not as it was.
