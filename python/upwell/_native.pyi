@@ -885,6 +885,9 @@ class Noise:
         """A replay will begin here: with the same addresses, and past where any file was begun afresh."""
 
     @staticmethod
+    def cover_if_watched(path: str) -> None:
+        """Ahead of an opening for writing. It waits for a cut if the process watches that file by `inotify`."""
+    @staticmethod
     def note_writer_of_image() -> None:
         """Nothing is saved or awaited ahead of this thread's calls."""
     @staticmethod

@@ -36,7 +36,7 @@ pub use capture::{Captured, Options, Resumed, Writer, Written, capture};
 pub use cut::arena::Allocator;
 pub use cut::watch::Tracking;
 pub use cut::{Cut, Cutter, Delta, Figures};
-pub use descriptors::note_watched;
+pub use descriptors::{WatchedWrite, note_watched};
 pub use error::{Declined, Refused};
 pub use image::{Chain, ImageId, Index, Requirements, Spares};
 pub use pause::{ON_RESTORE, incarnation, take_turn};

@@ -38,6 +38,7 @@ pub mod shared_mutexes;
 mod tape;
 #[cfg(target_arch = "x86_64")]
 mod untaped;
+pub mod watched;
 
 /// No other processor has the net.
 #[cfg(not(target_arch = "x86_64"))]

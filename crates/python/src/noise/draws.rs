@@ -166,6 +166,8 @@ fn is_pythons_thread() -> bool {
 /// For a call that the net has caught, however it was made.
 pub fn rewrite(call: &mut Syscall, buffer: &mut [u8]) {
     crate::restored_threads::wait_unless_in_python();
+    #[cfg(target_arch = "x86_64")]
+    crate::files::watched::follow(call);
     former_pids::translate(call, buffer);
     let function = match call.number {
         libc::SYS_inotify_add_watch => return note_watch(call.arguments[1]),

@@ -354,6 +354,11 @@ impl Noise {
     }
 
     #[staticmethod]
+    fn cover_if_watched(path: OsString) {
+        crate::files::watched::cover(path.as_ref());
+    }
+
+    #[staticmethod]
     fn note_writer_of_image() {
         WRITES_IMAGE.set(true);
     }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::channels::Watch;
 pub use self::inotify::paths::note_watched;
+pub use self::inotify::writers::WatchedWrite;
 pub use self::inventory::{Inventory, are_duplicates, is_same_file};
 pub use self::reopening::Reopened;
 use crate::image::FileId;

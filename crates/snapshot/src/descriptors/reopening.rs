@@ -69,7 +69,9 @@ impl Reopened {
                 Target::File { file, offset } => {
                     // Not by its path, which may have been given to another file since the check.
                     let checked = format!("/proc/thread-self/fd/{}", files[file.0].file.as_raw_fd());
-                    let opened = open(checked, flags - OFlags::TMPFILE, Mode::empty())?;
+                    // Whoever watches the file would take a trial for a writer.
+                    let unwanted = if folder.is_none() { OFlags::TMPFILE | OFlags::ACCMODE } else { OFlags::TMPFILE };
+                    let opened = open(checked, flags - unwanted, Mode::empty())?;
                     // A log that has been rotated goes on at its end, and with no hole.
                     let end = if flags.contains(OFlags::WRONLY) { seek(&opened, SeekFrom::End(0))? } else { u64::MAX };
                     seek(&opened, SeekFrom::Start(end.min(*offset)))?;

@@ -62,7 +62,8 @@ impl OpenedFile {
         let mut made = File::options().write(true).create_new(true).mode(needed.mode).open(&needed.path)?;
         self.file.rewind()?;
         io::copy(&mut self.file, &mut made)?;
-        self.file = made;
+        // To close it for writing any later would be an event for the process's own watches.
+        self.file = File::open(&needed.path).unwrap_or(made);
         Ok(())
     }
 }

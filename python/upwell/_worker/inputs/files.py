@@ -19,7 +19,7 @@ from os import open as open_for_real
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
 from upwell._recording import excused, replayed, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import (
@@ -248,6 +248,8 @@ def open_descriptor(
     )
     if request.is_logged:
         return _open_again(request.outcome(), path, flags, mode)
+    if flags & os.O_ACCMODE:
+        Noise.cover_if_watched(path)
     if flags & os.O_TRUNC:
         owned.release(path)
     file = owned.follow(file, path)

@@ -114,7 +114,8 @@ fn events_of(watch: &Watch, Change { name, is_folder, kind, .. }: &Change) -> Ve
         };
         Event { watch: watch.number, mask: mask | if *is_folder { IN_ISDIR } else { 0 }, cookie, name: name.clone() }
     };
-    masks.iter().filter(|mask| wants(**mask) || **mask == IN_IGNORED).map(event).collect()
+    let will_come = |mask: u32| mask == IN_CLOSE_WRITE && watch.own_writes.contains(name);
+    masks.iter().filter(|mask| (wants(**mask) && !will_come(**mask)) || **mask == IN_IGNORED).map(event).collect()
 }
 
 impl Event {

@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{Dir, Mode, OFlags, open};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,7 @@ pub struct Status {
     mode: u32,
     modified: (i64, i64),
     changed: (i64, i64),
+    born: Option<Duration>,
 }
 
 pub struct Change {
@@ -49,7 +51,16 @@ pub enum Kind {
 impl From<Metadata> for Status {
     fn from(it: Metadata) -> Self {
         let (modified, changed) = ((it.mtime(), it.mtime_nsec()), (it.ctime(), it.ctime_nsec()));
-        Status { is_folder: it.is_dir(), inode: it.ino(), size_bytes: it.len(), mode: it.mode(), modified, changed }
+        let born = it.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Status {
+            is_folder: it.is_dir(),
+            inode: it.ino(),
+            size_bytes: it.len(),
+            mode: it.mode(),
+            modified,
+            changed,
+            born,
+        }
     }
 }
 
@@ -83,7 +94,7 @@ impl Listing {
 
     pub fn changes_to(&self, now: &Listing) -> Vec<Change> {
         // A copy on another disk has other inodes and times.
-        let is_copy = self.own.inode != now.own.inode && self.own.is_folder;
+        let is_copy = (self.own.inode, self.own.born) != (now.own.inode, now.own.born) && self.own.is_folder;
         let is_same =
             |old: &Status, new: &Status| old.is_folder == new.is_folder && (is_copy || old.inode == new.inode);
         let has_gone = |(name, old): &(&Vec<u8>, &Status)| !now.entries.get(*name).is_some_and(|new| is_same(old, new));

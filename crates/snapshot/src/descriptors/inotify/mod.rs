@@ -6,6 +6,7 @@ mod injection;
 mod listing;
 pub mod paths;
 pub mod twins;
+pub mod writers;
 
 use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
@@ -38,6 +39,8 @@ struct Watch {
     mask: u32,
     path: Vec<u8>,
     listing: Listing,
+    /// The names of the files that the process is writing itself.
+    own_writes: Vec<Vec<u8>>,
 }
 
 /// A watch as the kernel shows it.
@@ -55,9 +58,18 @@ impl Instance {
         let Some(twin) = twins::of(number) else { return Ok(None) };
         let marks = marks_of(number)?;
         let Some(paths) = paths::find(&marks)? else { return Ok(None) };
+        let written = writers::paths()?;
         let watch = |(mark, path): (&Mark, std::path::PathBuf)| {
             let listing = Listing::read(&path)?;
-            Ok(Watch { number: mark.number, mask: mark.mask, listing, path: path.into_os_string().into_vec() })
+            let own_writes = written.iter().flat_map(|it| it.strip_prefix(&path));
+            let own_writes = own_writes.map(|name| name.as_os_str().as_bytes().to_vec()).collect();
+            Ok(Watch {
+                number: mark.number,
+                mask: mark.mask,
+                listing,
+                own_writes,
+                path: path.into_os_string().into_vec(),
+            })
         };
         let watches = marks.iter().zip(paths).map(watch).collect::<io::Result<_>>()?;
         Ok(Some(Instance { watches, queued: Vec::new(), twin }))

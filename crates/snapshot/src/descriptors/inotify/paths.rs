@@ -10,11 +10,11 @@ use super::{Listing, Mark};
 
 /// By inode and device.
 static PATHS: Mutex<BTreeMap<(u64, u64), PathBuf>> = Mutex::new(BTreeMap::new());
+static FIRST: Once = Once::new();
 const LEAST_TO_PRUNE: usize = 1 << 12;
 
 /// Call it for each `inotify_add_watch`. No image holds an instance with a watch that was not noted.
 pub fn note_watched(path: &Path) {
-    static FIRST: Once = Once::new();
     // SAFETY: the handler only closes descriptors.
     FIRST.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(super::twins::close_in_fork)) });
     if let (Ok(path), Ok(status)) = (fs::canonicalize(path), fs::metadata(path)) {
@@ -26,7 +26,11 @@ pub fn note_watched(path: &Path) {
 }
 
 pub(super) fn may_have_any() -> bool {
-    PATHS.try_lock().map_or(true, |paths| !paths.is_empty())
+    FIRST.is_completed()
+}
+
+pub(super) fn is_noted(inode: u64, device: u64) -> bool {
+    PATHS.lock().unwrap_or_else(PoisonError::into_inner).contains_key(&(inode, device))
 }
 
 /// One that has been renamed is looked for beside its old name, and in the other watched folders.
