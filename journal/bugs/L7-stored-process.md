@@ -42,9 +42,13 @@ The repairs for numexpr, `multiprocessing` and Weights & Biases are gone. The te
 
 ## What no engine can mend
 
-After a recovery the process has the number N, where it had O, and O may belong to another process of that machine. Only a namespace could keep O, and outside that it is just as stale.
+After a recovery the process has the number N, where it had O, and O may belong to another process of that machine. A namespace could keep O, but outside that it is just as stale.
+One program writes `os.getpid()` to a file, and a process outside the job signals that: it needs N. A second program runs the same instructions, and the other process
+compares the file with one from before: it needs O. The job is the same in both, so no engine can serve both.
 
-1. **A number that is asked for afterwards.** One program writes `os.getpid()` to a file, and another process signals that: it needs N. A second program runs the same instructions, and the other process
-   compares the file with one from before: it needs O. The job is the same in both, so no engine can serve both. Upwell gives Python N, on which its users rely in order to kill a worker, and native code O.
-2. **A number that was kept, and is handed to another program.** `prog 4711` may mean the job's PID, a count, or the stranger that has 4711 now. The call is the same for each, so whatever an engine passes is wrong for one.
-   Upwell replaces it only where it can be nothing but a PID: after `/proc/`, `--pid`, `--parent`, or the `-p` of `ps` and its kin.
+## Still open
+
+- **A bare number in the job's own command** is stale: `command_is_given_old_pid.py`. Upwell replaces it only after `/proc/`, `--pid`, `--parent`, or the `-p` of `ps` and its kin, since elsewhere it may be a count.
+  That was taken for a proof, and is none: the command's own system calls could be translated, as a restored child's are.
+- **The user's own `os.getpid()`** is a plain N, by which programs kill a worker or notice a recovery. The `int` that libraries get would mend a comparison, but break the second use, and `yaml.safe_dump` refuses it.
+- **A native library with a pool of keys** still takes a restore for a fork.
