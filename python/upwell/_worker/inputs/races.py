@@ -59,6 +59,7 @@ def prelude(starter: FrameType | None, *, is_daemon: bool) -> Callable[[], None]
         return None
     is_traced = threading.gettrace() or threading.getprofile()
     if is_daemon and process.actor is None and starter and sites.is_by(starter, Author.USER) and not is_traced:
+        note_waiters()
         return _Trial().begin
     Races.note()
     return _begin_racer
@@ -114,7 +115,6 @@ class _Trial:
         if not is_waiter:
             return Races.follow_thread()
         waiters.add(threading.get_ident())
-        note_waiters()
         return Races.begin_waiter()
 
     def _is_idle(self, frame: FrameType, event: str, callee: Any) -> bool:
