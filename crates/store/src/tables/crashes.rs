@@ -104,6 +104,10 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
 /// lie in its state, and only a replay can be made to forget anything.
 fn is_chain_doomed(job: &Job, during: &During) -> bool {
     let (Some(chain), Some(annex)) = (job.current_chain(), &job.annex) else { return false };
+    // Unwinding counts its own workers.
+    if job.calls_to_unwind().next().is_some() {
+        return false;
+    }
     let is_stuck = |&(index, outputs): &(u64, u64)| {
         chain.has_begun(index) && annex.deaths.get(&index).is_some_and(|deaths| outputs <= deaths.furthest)
     };
