@@ -29,7 +29,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [locks that outlive their holder](reserved-locks.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
-[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
+[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [no output without one](no-output-without-a-cut.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
 
 **Scheduling.** [Who runs next](who-runs-next.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
@@ -210,7 +210,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K10](bugs/K10-writer-known-by-its-id.md): an actor stopped taking images.
 - [K11](bugs/K11-actors-on-real-libraries.md): ordinary open files and connections kept an actor from having images.
 - [K12](bugs/K12-library-keeps-a-locked-file.md): an actor whose library keeps a locked file died in its replay.
-- [K13](bugs/K13-async-actor-on-a-socket.md) · [K512](bugs/K512-image-stays-under-way.md): an async actor that read a socket died in its replay. **Still open, in whole or in part.**
+- [K13](bugs/K13-async-actor-on-a-socket.md) · [K512](bugs/K512-image-stays-under-way.md): an async actor that read a socket died in its replay.
 - [K14](bugs/K14-first-write-took-an-image.md): an actor's first write to a file made its reply wait for an image.
 - [K20](bugs/K20-trial-kept-a-lock.md): the trial of an image kept the actor's locks.
 - [K21](bugs/K21-resource-limits.md): a restored actor had lost its resource limits.

@@ -31,9 +31,9 @@ The second at first lost two to four answers in 12 kills. A flush that went with
 
 **Cost.** A cut and a save for each send, so one client on a private node had 143 to 207 answers a second, on a machine with a load of 115. Another run, a minute before, had 6 to 63, for no reason that was found.
 
-## Still open
+## What is not recorded
 
-An actor whose replay differs for any of what follows now goes on from [a cut in reserve](../reserve-cuts.md) (`tests/recovery/test_reserve.py`). That lacks what a native server was sent since the last output.
+An actor whose replay differs for any of what follows now goes on from [a cut in reserve](../reserve-cuts.md) (`tests/recovery/test_reserve.py`).
 
 An open conversation whose answers differ the second time raises `ConnectionResetError`, though the actor lives. [F12](F12-other-clients.md) says why no engine can resume one.
 
@@ -49,3 +49,9 @@ Another trial recorded a stream's sends and receipts as those of datagrams are. 
 Nothing has been tried for its own child, or for a thread's socket.
 
 An open conversation that is sent again is now [reported](../unknown-outcomes.md), and its reset is among what is not promised.
+
+## Native servers
+
+The net now knows the sockets on which a process serves: by the port of a listener that has accepted, by a local socket's name, and by a datagram socket's `bind` (`interpose/src/x86_64/servers.rs`). A send or a close on one waits for a cut, from any thread,
+and a receipt asks for one. Such a job is never replayed first, since that would drop what it was sent. A `torch.distributed` group is excused, since half of its connections are accepted ones, and its members are replayed together.
+The test is `native_server_is_killed_as_it_answers.py`, with gRPC and with datagrams from C. A job that can have no cut at all is [R540](R540-no-cut-can-be-had.md).

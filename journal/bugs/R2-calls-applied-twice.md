@@ -70,3 +70,7 @@ The simulator's oracle and the chaos checker now reject any step that is applied
 
 **Cost.** A worker hashes its stack at each actor call, and each `free` of a Python object looks at one counter: not measured. An event has its branch and its site, and so has a
 submission: the formats changed. A step that leaves a logged call unmatched takes no more savepoints, since it might yet ask for it.
+
+## Secrets
+
+A task that may have read a secret now has [sealed cuts](../no-output-without-a-cut.md#secrets) (`tests/recovery/test_secrets.py`). Where their key is lost it raises, and that entry shows why no system could do better.

@@ -50,7 +50,7 @@ when they did, a replay of five calls that used anyio took 5 to 8 s and not 0.2.
 
 **Cost.** In two runs on a crowded machine, 100,000 callbacks took about 5 s and not 1.4, and their replay 12 s and not 1.6. A branch's callbacks beyond that many are not recorded.
 
-## Still open
+## Orders that are not recorded
 
 The order of a loop's coroutines is not recorded if they are woken by a server in the loop, by a library's socket or thread, or by `add_reader`. [The net](../the-net.md) notes such a socket, so the actor is saved with its reply, and `tests/bugs/reruns/own_loop_is_woken_by_sockets.py` is right. One that cannot be saved still dies of a reply that shows the order.
 To make a wake-up of each call of a reader was tried. That program's replay then hung, in two runs of two: one read took what two had, and the loop waited for the second. The bytes would have to be recorded too, and they are read by any means.
@@ -68,3 +68,11 @@ A log of every draw then showed two calls swapping theirs.
 **Fix.** Each branch of such a call has a state of its own, as a task's have (`_worker/randomness/streams.py`). And a cut's pause is no part of a turn.
 
 In the third failure a ticker's last tick came one wake-up earlier. That was not traced. A cut in reserve covers it, where one can be had.
+
+## Requests in flight
+
+An actor that went on from that cut met a connection error in each request that had been in flight. Each is now made again, as a replay would make it: by `http.client`, httpx and aiohttp, and whether its head or its body was awaited.
+What had been read must come the same. The test is `tests/recovery/test_requests_in_flight.py`. Its synchronous cases failed at first, since a restored thread met its error before the restore had been counted:
+[K862](K862-thread-before-the-takeover.md)'s fix cured that. Loops that run their own rounds [have cuts](R804-race-in-a-librarys-pool.md).
+
+**Still open.** With all of that, `own_coroutines_wake_in_another_order.py` failed once in about twenty runs. It did not yet print the error. The run took 20 s longer, which suggests a call that timed out.

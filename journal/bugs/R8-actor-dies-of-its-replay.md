@@ -56,6 +56,8 @@ To leave `unrecorded` is now noise, since a savepoint is a delta and no longer a
 
 ## Still open
 
+All but the first of these now take a job that [can have no cut](R540-no-cut-can-be-had.md).
+
 - A clock that C code reads where there is no net. `checkpoint="every_call"` avoids it.
   A stub on `clock_gettime` was tried. Every step of MuJoCo, and every call of JAX and Arrow, was then noise, at 60 ms each: they time themselves, and nothing shows that they keep the time to themselves.
   A stub that notes only `CLOCK_REALTIME` was tried next. That program was then right, and MuJoCo, JAX, PyTorch, PyBullet, SQLite and scikit-learn made no noise in twenty calls each.

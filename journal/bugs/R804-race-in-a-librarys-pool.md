@@ -4,6 +4,12 @@
 
 **Found by** [the workloads on real libraries](../library-workloads.md), as `DaskThreads-actor-node`.
 
-**What is known.** No warning said that a cut had been refused. Why none was used was not traced.
+**Cause.** No cut was asked for. A library's threads take no turns, and the net notices only native ones.
 
-**Still open.** `tests/bugs/reruns/race_in_a_librarys_pool_kills_its_actor.py` shows it. No fix has been tried.
+**Fix.** [Every thread of Python's brings cuts](../no-output-without-a-cut.md#pythons-threads). So does a future's callback, and a ref that is awaited on a loop which runs its own rounds, as uvloop does.
+
+**Tests.** `race_in_a_librarys_pool_kills_its_actor.py` and `tests/recovery/test_races.py`. uvloop itself is not among the tests' packages. Six cases with it passed once.
+
+**Cost.** A short task that starts a thread and then makes a call takes tens of times as long as it did.
+
+**Still open** for a task's threads that only wait for refs, as the main job's do. If it shows their order, its replay now raises.

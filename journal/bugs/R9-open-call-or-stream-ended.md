@@ -24,3 +24,5 @@ It gives up if a value recurs, or at 256 MB. The tests are `stream_mixes_two_ord
 A clock that is read in `unrecorded` is covered by [cuts in reserve](../reserve-cuts.md) (`stream_mixes_two_times.py`). A generator that can have none cannot be made whole. The first run's later
 items died with it, so the only other choice is to end the stream, which `on_divergence="fail"` does. The chaos checker expects that one check to fail, and only for such a stream.
 A savepoint ahead of every item of every generator was tried, and is right where one can be had, but holds them all to ten or twenty items a second.
+
+A generator that may have read a secret now has [sealed cuts](../no-output-without-a-cut.md#secrets), and ends in an error if those are lost. Only `saves=False` or a GPU still lets a stream mix two runs.

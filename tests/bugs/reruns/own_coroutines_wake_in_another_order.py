@@ -1,5 +1,5 @@
 # Bug R22: open, now and then.
-# Symptom: "Judge.watch was run again after a failure, and its reply was different"
+# Symptom: "got ['"
 """An actor's call runs coroutines in a loop of its own, and replies with the order in which they woke. After a node
 kill they wake in another, and the actor is dead for good. It should go on, and so should one with several such calls
 under way."""
@@ -81,7 +81,7 @@ def main():
     watches = [judge.watch.remote() for _ in range(6) for judge in judges]
     get(watches[:6])
     kill(node_of("actors", "Judge"))
-    return differs({type(answer(watch, 20)) for watch in watches}, {int})
+    return differs([it for watch in watches if type(it := answer(watch, 20)) is not int], [])
 
 
 run(main)
