@@ -1,5 +1,4 @@
-# Bug O17: open.
-# Symptom: "got 0, expected"
+# Bug O17: fixed.
 """A submitted script's child sends it SIGTERM, and is gone by the time that is handled. It is taken for a kill from
 outside, so the script is recovered, and goes on. It should end with that signal's status."""
 

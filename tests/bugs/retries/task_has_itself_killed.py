@@ -1,5 +1,4 @@
-# Bug A2: open.
-# Symptom: "got WorkerCrashedError"
+# Bug A2: fixed.
 """A task leaves a marker, and has a shell send it SIGKILL. That is taken for a kill from outside, so no retry is shown
 the marker. It should get past its crash."""
 

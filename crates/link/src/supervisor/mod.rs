@@ -141,3 +141,12 @@ fn receive(socket: BorrowedFd, flags: RecvFlags) -> io::Result<(Message, Option<
         .find_map(|it| if let RecvAncillaryMessage::ScmRights(mut all) = it { all.next() } else { None });
     Ok((bytes.map(u64::from_ne_bytes), enclosed))
 }
+
+/// The calls that send a signal, each with the argument that names it.
+pub const SIGNALLERS: [(libc::c_long, usize); 5] = [
+    (libc::SYS_kill, 1),
+    (libc::SYS_tkill, 1),
+    (libc::SYS_tgkill, 2),
+    (libc::SYS_rt_sigqueueinfo, 1),
+    (libc::SYS_pidfd_send_signal, 1),
+];

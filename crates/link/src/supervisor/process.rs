@@ -76,8 +76,9 @@ impl Supervisor {
     }
 
     fn handle_call(&mut self, listener: &Rc<Listener>, call: HeldCall) {
+        let is_signal = super::SIGNALLERS.iter().any(|(number, _)| *number == call.number);
         match Pid::from_raw(call.thread).filter(|_| may_be_on_file(&call)) {
-            Some(thread) if self.link.is_some() && can_be_cut(thread, self.worker) => {
+            Some(thread) if self.link.is_some() && (is_signal || can_be_cut(thread, self.worker)) => {
                 self.held.push((listener.clone(), call));
             }
             // It is about to be swept away, and its successor goes on from before this call.

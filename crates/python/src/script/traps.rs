@@ -34,6 +34,8 @@ static CHANGED_SIGNALS: AtomicU32 = AtomicU32::new(0);
 static PYTHONS_HANDLER: AtomicUsize = AtomicUsize::new(0);
 /// One of the script's handlers has been given a request to end that was not the job's own.
 static HAS_HEARD_STRANGER: AtomicBool = AtomicBool::new(false);
+/// By signal, the last of its descendants that was seen to send it. That may be gone by the time that it is handled.
+static OWN_SENDERS: [AtomicI32; 32] = [const { AtomicI32::new(-1) }; 32];
 static IS_STOPPED: AtomicBool = AtomicBool::new(false);
 
 /// Also for a process that has been restored from an image.
@@ -60,6 +62,11 @@ pub fn status() -> Option<u8> {
 
 pub fn is_stopped() -> bool {
     IS_STOPPED.load(SeqCst)
+}
+
+#[cfg(target_arch = "x86_64")]
+pub fn note_own_sender(signal: c_int, sender: libc::pid_t) {
+    OWN_SENDERS.get(signal as usize).inspect(|it| it.store(sender, SeqCst));
 }
 
 pub fn note_finished() {
@@ -214,6 +221,7 @@ fn is_own_doing(signal: c_int, info: &libc::siginfo_t, context: Option<&libc::uc
         libc::SI_TIMER => true,
         1.. => is_own_kind(signal),
         _ if sender().cast_unsigned() == process::id() => is_own_kind(signal) || !has_heard_stranger(),
+        _ if OWN_SENDERS.get(signal as usize).is_some_and(|it| it.load(SeqCst) == sender()) => true,
         _ => is_of_this_job(sender()) || has_just_reaped(sender(), context),
     }
 }

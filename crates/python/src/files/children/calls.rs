@@ -90,10 +90,12 @@ pub static FILTERS: LazyLock<[Filter; 2]> = LazyLock::new(|| {
     let others = [
         (SYS_connect, Condition::Always),
         (SYS_sendto, Condition::HasAnyBit(5, u32::MAX)),
-        (SYS_kill, Condition::HasAnyBit(1, u32::MAX)),
         (SYS_ioctl, Condition::Equals(1, TIOCSPGRP as u32)),
     ];
-    [Filter::new(changes.chain(others)), Filter::new(uses.chain(others))]
+    let signals =
+        upwell_link::supervisor::SIGNALLERS.map(|(number, place)| (number, Condition::HasAnyBit(place, u32::MAX)));
+    let others = others.into_iter().chain(signals);
+    [Filter::new(changes.chain(others.clone())), Filter::new(uses.chain(others))]
 });
 
 /// A restored shell gives its terminal to a group by the ID that it had, which no translator sees.
@@ -113,13 +115,6 @@ pub fn connects(call: &HeldCall) -> bool {
     let (address, family) = (call.arguments[place], (AF_UNIX as sa_family_t).to_ne_bytes());
     let is_absent = |path: Vec<u8>| path.starts_with(b"/") && !Path::new(OsStr::from_bytes(&path)).exists();
     read(call, address, family.len()) != family || !read_text(call, address + family.len()).is_some_and(is_absent)
-}
-
-/// Whether it sends this process a signal that is meant to end it.
-pub fn kills_worker(call: &HeldCall) -> bool {
-    let [target, signal, ..] = call.arguments.map(|it| it as c_int);
-    let is_fatal = [SIGKILL, SIGTERM, SIGSEGV, SIGABRT, SIGBUS].contains(&signal);
-    call.number == SYS_kill && is_fatal && target as u32 == std::process::id()
 }
 
 pub struct PathCall<'a> {

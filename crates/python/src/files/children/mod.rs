@@ -6,6 +6,7 @@ mod changes;
 mod growing;
 mod scratch;
 mod serving;
+mod signals;
 
 use std::cell::Cell;
 use std::ffi::OsString;

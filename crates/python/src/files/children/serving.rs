@@ -146,9 +146,9 @@ pub fn serve() {
                 preferred = thread;
                 cover();
             }
-            Ok(Step::Kills(call)) => {
+            Ok(Step::Signals(call, signal)) => {
                 // Restored from a cut, it would only do so again. One that is started anew may find a marker that it has left.
-                super::has_changes().then(leave_to_history);
+                super::signals::expect(&call, signal, || _ = super::has_changes().then(leave_to_history));
                 _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => await_call(link),
@@ -167,7 +167,7 @@ enum Step {
     Later,
     /// Its pause has this thread make its call again.
     NeedsCut(i32),
-    Kills(HeldCall),
+    Signals(HeldCall, i32),
 }
 
 fn leave_to_history() {
@@ -207,8 +207,8 @@ impl State {
     }
 
     fn handle(&mut self, link: Link, call: &HeldCall) -> io::Result<Step> {
-        if calls::kills_worker(call) {
-            return Ok(Step::Kills(*call));
+        if let Some(signal) = super::signals::for_worker(call) {
+            return Ok(Step::Signals(*call, signal));
         }
         // No cut from before that may be the last, or a restore would not know that it may have.
         if calls::connects(call) && !super::HAVE_CONNECTED.swap(true, SeqCst) && super::has_changes() {
