@@ -73,6 +73,7 @@ def change(library, folder, source, kind, act):
         ("entropy", "command", at_once),
         ("entropy", "folder", by_python),
         ("entropy", "folder", by_a_fork),
+        ("entropy", "file", by_pythons_file),
         ("device", "file", at_once),
         ("clock", "command", at_once),
         ("clock", "file", in_thread),

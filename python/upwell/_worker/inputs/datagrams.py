@@ -14,8 +14,8 @@ import zlib
 from collections.abc import Callable
 from typing import Any
 
-from upwell._native import Performer, Recorder
-from upwell._process import attached, process
+from upwell._native import Recorder
+from upwell._process import process
 from upwell._recording import excused, recall, record, site_of
 from upwell._worker.inputs import entropy, outside, repeats, sites
 
@@ -42,8 +42,7 @@ class _Job:
 
     def allow_repeat(self, sender: Any, address: Any) -> None:
         if recall(self.senders[sender]):  # Its closing has had a cut, which may be in reserve.
-            Performer(attached().session).report_doubt()
-            outside.save(is_done=False)
+            repeats.doubt()
         repeats.allow(f"an exchange of datagrams with {repeats.name_of(address)}")
 
 

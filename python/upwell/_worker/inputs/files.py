@@ -258,7 +258,8 @@ def open_descriptor(
     else:
         flags_now = flags
         if flags & os.O_TRUNC or (flags & os.O_CREAT and not disks.exists(path)):
-            outside.save_news(path)
+            # The entry shows a replay that has drawn another name that it has.
+            request.begin() if Noise.has_new_draw() else outside.save_news(path)
     opened: list[_Opened] = []
 
     def entry_of(descriptor: int) -> _Opened:

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from upwell._interface import decode
-from upwell._native import Noise, Recorder
+from upwell._native import Noise, Performer, Recorder
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of
 from upwell._worker.inputs import outside
@@ -29,10 +29,16 @@ def note_begun(site: int) -> None:
     record(site_of("begun", site), None)
 
 
+def doubt() -> None:
+    """It returns only if the job has no cut in reserve."""
+    Performer(attached().session).report_doubt()
+    outside.save(is_done=False)
+
+
 def turn_to_reserve() -> None:
     """For a replay that has said something else than the log has. If noise may be why, a cut knows better."""
     if Recorder.has_changes_ahead() and Noise.take_for_draw():
-        outside.save(is_done=False)
+        doubt()
 
 
 def name_of(address: Any) -> str:

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterator, Sequence
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._native import Recorder
+from upwell._native import Noise, Recorder
 from upwell._process import attached, thread
 from upwell._recording import site_of, unrecorded, with_excused_methods
 from upwell._worker.inputs import disks, native_reads, outside, owned, repeats, sites, temporary_tables
@@ -241,6 +241,8 @@ class Session:
         while (request := Request(site)).is_logged:
             if (outcome := request.outcome()).checksum == checksum:
                 return outcome, checksum
+            if Noise.has_new_draw():
+                repeats.doubt()
             _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
         return request, checksum
 
