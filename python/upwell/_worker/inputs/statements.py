@@ -117,6 +117,8 @@ class Session:
         else:
             may_write = verb not in _READS or statement.method == "executescript" or _is_lasting(statement)
             commits_itself = may_write and not connection.in_transaction and not _opens_transaction(connection, verb)
+            if may_write and not connection.in_transaction and Noise.has_new_draw():
+                Noise.save_ahead()  # A cut ahead of the commit is of no use once that has been made.
             if commits_itself:
                 outside.save_news()
             self._has_written |= may_write
