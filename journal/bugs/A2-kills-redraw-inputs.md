@@ -16,14 +16,17 @@ thread, and is the same for `kill(getpid(), 9)` as for the kernel's. A task that
 
 C's own `kill` and `raise` say so too, for SIGKILL and SIGTERM, by stubs on x86-64 with glibc (`python/src/noise/acts.rs`). A SIGTERM that is blocked does not count, since a handler may be passing on another's.
 
-**Still open.** Code that has a command send it SIGKILL or SIGTERM is taken for killed, and so is never shown its marker (`tests/bugs/retries/task_has_itself_killed.py`).
+Code that had a command send it SIGKILL or SIGTERM was taken for killed, and so was never shown its marker (`tests/bugs/retries/task_has_itself_killed.py`).
 Nothing tells anybody who sent a SIGKILL. To show the marker after kills too would lose the claim of a task that had been killed from outside, which is this very bug.
 
 A handler of SIGTERM that looked for the worker among the sender's ancestors was tried. It got a task past three such commands, and not past `kill -9`. It was left out, since every worker and
 each of its forks would have had it: a library that handles SIGTERM, and then calls the handler that it found, would end a process that now goes on. That harm was reasoned, and not run.
 The trap of [O17](O17-script-ends-by-signal.md) has since avoided it for scripts. To give that to every worker has not been tried.
 
-[The net](../the-net.md) does not help, since it ends at `exec`. A seccomp filter in each child would see the `kill`, but needs `no_new_privs`, which breaks `sudo`. That was reasoned, and not run.
+A job's children now have a seccomp filter for their changes to files. It holds each call that sends a signal too, so the worker says its last words first (`files/children/signals.rs`).
+
+**Still open** for a child with no filter: that of a script with no cluster, one started in `unrecorded`, or any on an older kernel. The first was run, and fails as before.
+The filter needs `no_new_privs`, which breaks `sudo`, so it was not given to those for this alone.
 
 **Tests.** `tests/bugs/retries/kills_in_one_wait_repeat_calls.py`, `kills_in_one_wait_corrupt_actor.py` and `fresh_inputs_disagree_with_calls.py`,
 `marker_before_a_silent_exit.py`, `native_code_kills_its_own_process.py`, and `tests/test_crashes.py`.

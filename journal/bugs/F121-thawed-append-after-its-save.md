@@ -22,6 +22,8 @@ That left a saver's writes, and a freeze between the look and the system call. E
 
 **Tests.** `thawed_task_appends_in_the_act.py` and `thawed_savers_write_over_later_versions.py`.
 
+**Still open.** Stores to a shared map pass no check, and nor do the calls of child processes.
+
 ## What no system can prevent
 
 A whole machine may stop, kernel and all, after a call has entered the kernel and before its request has reached the file server. No code of ours runs between those two moments, so nothing on that machine can take the call back.

@@ -22,4 +22,14 @@ A thread that keeps the GIL cannot wait for a cut, so it leaves the chain behind
 
 Native entropy or a native clock still decided changes with no save between them, and a signal's handler waited for nothing. [The output gate](../output-gate.md) now holds all of those.
 
-**Tests.** `native_change_rests_on_a_native_draw.py`, and nine cases in `tests/net/test_output_gate.py`.
+**Tests.** `native_change_rests_on_a_native_draw.py`, and `tests/net/test_output_gate.py`.
+
+Storms of kills then showed that Python's own changes could rest on such a draw. A file that was begun afresh left no entry by which a replay could tell that it had drawn another name, and now does.
+A cut ahead of a commit to SQLite is of no use once that has been made, so a savepoint goes ahead of the transaction (`row_has_a_key_that_native_code_drew.py`).
+To cover each of SQLite's own writes instead was tried. Its last cut could not be restored once the journal had gone.
+
+A cut inside `fork` deadlocked on Python 3.14, so Python's passes the gate in a hook ahead of it.
+
+## Still open
+
+A draw in the middle of a transaction, or in an async actor, has only that cut. An `id` does not count as a draw. And an async actor's first call made a second file in two storms of three, for a reason that is not known.

@@ -54,11 +54,13 @@ Test: `killed_script_keeps_only_its_last_output.py`. Cost: a save for each 4 MB 
 
 ## Still open
 
-A signal is taken for a kill from outside if its sender has gone, as a grandchild may have: `submit_reruns_script_that_a_gone_process_signals.py`. The kernel tells only its PID and its user, which
+A signal was taken for a kill from outside if its sender had gone, as a grandchild may have: `submit_reruns_script_that_a_gone_process_signals.py`. The kernel tells only its PID and its user, which
 are all that it tells of an operator's `pkill` too, and after that the script must be recovered. So the script would need a list of all its descendants, past ones too. Two sources were tried in a small program, as an ordinary user:
 
 - The kernel's process connector refused, with `EPERM`, in a PID namespace.
 - `perf_event_open` did name the sender. But it needs a ring for each core, since one for all is refused. An image cannot hold those, containers commonly forbid the call, and a service's filter of system calls may
   answer it by killing the process. That would put every script at risk, so it was not built in.
+
+The filter of [A2](A2-kills-redraw-inputs.md) now names the sender beforehand. That leaves a child with no filter.
 
 [The net](../the-net.md) now keeps the engine's descriptors from a `close` that passes the C library by, which two more cases of the same test show. Where there is no net, that still closes them.
