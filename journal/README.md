@@ -150,7 +150,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F355](bugs/F355-actor-gives-up-root.md): an actor that had opened its log and given up root could not write to it after a recovery.
 - [F356](bugs/F356-socket-lost-its-mode.md) · [F510](bugs/F510-wandb-run-is-left-empty.md): a Unix socket that a replay bound again lost its mode. **Still open, in whole or in part.**
 - [F358](bugs/F358-many-files-made-children-repeat.md): the children of a task with many open files appended twice.
-- [F480](bugs/F480-native-change-ahead-of-the-log.md): native code changed the outside ahead of the log.
+- [F480](bugs/F480-native-change-ahead-of-the-log.md): native code changed the outside ahead of the log. **Still open, in whole or in part.**
 - [F570](bugs/F570-replay-wrote-to-anothers-file.md): a replay wrote to another machine's own file.
 - [F865](bugs/F865-commands-appended-twice.md): a task that appended by commands added rows twice.
 - [F910](bugs/F910-open-file-lost-its-name.md): a cut named a file that its own next change took away.
