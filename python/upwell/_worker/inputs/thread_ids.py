@@ -5,6 +5,7 @@ Nothing can stand in for them, since a thread's handle is an address. So a job i
 
 from __future__ import annotations
 
+import dis
 import logging
 import sys
 import threading
@@ -17,6 +18,9 @@ from upwell._native import Noise, Recorder
 from upwell._process import process
 from upwell._worker.inputs import sites
 from upwell._worker.inputs.sites import Author
+
+_NAMES_IN_A_QUESTION = 3
+"""At most, as in `threading.main_thread().ident`."""
 
 save_soon: Callable[[FrameType], None] | None = None
 
@@ -59,5 +63,13 @@ def _note(frame: FrameType, thread: threading.Thread | None = None) -> None:
         return
     thread, job = thread or threading.current_thread(), b"" if process.actor else branch.step
     if _saved.get(thread) != job and not Recorder.is_replaying() and not sites.is_importing(frame):
+        if _is_for_the_c_library(frame):
+            return
         _saved[thread] = job
         save_soon(frame)
+
+
+def _is_for_the_c_library(frame: FrameType) -> bool:
+    """As in `pthread_kill(get_ident(), ...)`, which shows it to nobody. A savepoint there would repeat that signal."""
+    steps = (it for it in dis.get_instructions(frame.f_code) if it.offset < frame.f_lasti and it.opcode in dis.hasname)
+    return any(it.argval.startswith("pthread_") for it in list(steps)[-_NAMES_IN_A_QUESTION - 1 :])
