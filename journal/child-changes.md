@@ -20,8 +20,23 @@ The worker looks at a call and answers it while no pause can begin. So no cut ha
 **A growing file needs one cut.** What is written beyond the size that it had at the last pause is taken off at a restore, unless another process has added more.
 To do the same for new files in a child's own new folder would make `tar x` cheap. It was not built: a consumer that had taken such a file would be given it twice.
 
+**Scratch needs none.** What children have made since the last pause, by `mkstemp` or in a temporary folder, is noted in a list on that disk, and a restore or a second try removes it. A task that ran `gcc` 60 times through two deaths:
+
+| | Seconds |
+|---|---|
+| Before calls were caught | About 25 |
+| A cut for each change | Over 90 |
+| Scratch goes without, once there has been a cut | 68 |
+| And before any, for a job's only command | 59 to 71 |
+| And for a command that a replay runs again | 24 |
+
+In the third row only 126 of 841 cuts were the children's. One cut brings cuts on all that the job itself does afterwards, so what counts is to need none.
+
+The service of Weights & Biases is not followed. It logs without pause, and each line waited 4 s for a cut that a pending connection kept from being taken. Its [adapter](bugs/F510-wandb-run-is-left-empty.md) was right already.
+
 ## Wrong guesses
 
+- **That all which a command has changed is the job's own writing.** A module that `find -exec sed` had edited then reached the running program. Only one that the command names counts.
 - **That the thread could settle the call in doubt when it next ran.** A restored process may take a cut first, which noted the file's size anew. A pool then added a row twice in about half of its runs.
 - **That children seldom hold what a cut declines.** `rm -r` is always in the middle of a listing. Each of its removals waited 4 s for 64 tries, and a script took 140 s where it now takes 19. Listings, locks and files that are both read and written are now held.
 - **That a process which is no descendant must be a leftover.** The supervisor killed a living worker's `sleep &`.

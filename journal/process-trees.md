@@ -58,5 +58,5 @@ Mesa needed only its index of compiled shaders, which it shares with other proce
 
 ## Not done
 
-- Nothing catches a child's system calls. So its writes since the last snapshot are [made again](bugs/F11-children-run-again.md), and a file that it has made and closed [may stay on a lost disk](bugs/K671-what-a-tree-leaves-out.md).
+- [Some children](bugs/K671-what-a-tree-leaves-out.md) have no snapshot. Their changes to files have [since been caught](child-changes.md).
 - Only glibc 2.36 and one Go program have been restored. The forms for glibc 2.41 and for musl are from their sources, or assumed.

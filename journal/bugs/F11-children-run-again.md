@@ -22,9 +22,9 @@ Its result is now logged too, up to 1 MB, and a replay is given that.
 
 **Cost.** A save for each such command or piece. The end of a pipeline waits up to 0.2 s for a child that nobody has waited for.
 
-**Still open.** A child that was running at the death dies with its worker, and is started again from its beginning, so what it had done to files is done twice. So is a child that
-is talked to on a socket or stopped by a signal, and one of an async actor's loop, until that has had one of its [cuts](../state-with-outputs.md) (`async_actor_runs_its_commands_again.py`). So are the changes of a `multiprocessing.Process` that are [not on its tape](F34-joined-process.md). Leaving it out would lose the state that it holds, and
-nothing here can record another program's system calls. `tests/bugs/files/running_child_appends_twice.py` shows it.
+**A child that was running** was started again from its beginning. Now [each of its changes waits for a cut](../child-changes.md) that holds it (`tests/bugs/files/running_*.py`).
+
+**Still open.** With no such cut it is started again as before, and the driver is told (`child_with_no_cuts_appends_in_silence.py`). Nothing sees its stores to a map, or what it does by `io_uring` or `openat2`.
 
 To log the end of an async actor's command for the call that started it was tried, and undone. Such a command then ran once, but [an actor that had read its output piece by piece died](F330-streamed-command.md).
 

@@ -26,4 +26,6 @@ It also counted any shared memory that a child had, so independent children appe
 
 **Appending twice.** Now that [a savepoint can hold the other children](../process-trees.md), their parent takes one when it sees such a child end (`children_that_share_a_queue_append_twice.py`).
 
-**Still open.** A job that can have no savepoint runs them again.
+Those that are still running [go on from a cut](../child-changes.md) (`running_children_share_a_queue.py`).
+
+**Still open.** A job that can have no snapshot at all runs them again, with a warning.

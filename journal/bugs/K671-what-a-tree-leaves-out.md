@@ -2,8 +2,19 @@
 
 **Found by** working through [their design](../process-trees.md). None of these has been seen in a program.
 
-- A file that a child has made and closed, on its machine's own disk, is unknown to the job unless the command names it or it is in the job's temporary folder. A replay made it again, and a restore on another machine does not.
-- A child with a terminal, a connection to the outside, a file open to read and write, or a daemon beside it has no snapshot. Nor has a submitted script's, or any where `pidfd_getfd` is refused, as Docker does by default.
-  Descriptors could be passed over a socket instead.
+**Files.** One that a child had made and closed, on its machine's own disk, was unknown to the job. [Its calls are now caught](../child-changes.md) (`commands/childs_files_stay_on_a_lost_disk.py`).
 
-**Still open.** The first needs a child's system calls to be caught.
+**Children that had no snapshot.** These now have one (`tests/recovery/test_trees.py`, `commands/scripts_child_is_started_again.py`).
+
+| With | How it is held |
+|---|---|
+| A terminal | What is queued cannot be peeked at, so it is read and put back with editing off. A restored shell failed as it handed its terminal to a group's old ID, so that call is caught and translated |
+| A POSIX timer, as `timeout` has | Timers are made until one has its number |
+| A named pipe | If both ends are in the tree |
+| A daemon beside it | It is found by its mark during the pause, and is forked twice at a restore |
+| A lock | It is taken again, unless another has written to the file |
+| A listing | By its place in the same folder, or in any if it was at the end |
+| A submitted script as its parent | The pipes of its output are carried |
+
+**Still open.** A connection to the outside, other rights or namespaces, a file that is mapped for writing, a child that a signal has stopped, and any child where `ptrace` or `pidfd_getfd` is refused, as Docker does the latter by default.
+Descriptors could be passed over a socket instead. Under Yama a daemon cannot be traced.
