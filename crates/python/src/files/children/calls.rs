@@ -88,6 +88,7 @@ pub static FILTERS: LazyLock<[Filter; 2]> = LazyLock::new(|| {
     });
     let uses = BY_PATH.iter().map(|(number, ..)| (*number, Condition::Always));
     let others = [
+        (SYS_mmap, Condition::HasAnyBit(3, MAP_SHARED as u32)),
         (SYS_connect, Condition::Always),
         (SYS_sendto, Condition::HasAnyBit(5, u32::MAX)),
         (SYS_ioctl, Condition::Equals(1, TIOCSPGRP as u32)),
@@ -103,6 +104,13 @@ pub fn translate_group(call: &HeldCall) -> Option<usize> {
     let address = (call.number == SYS_ioctl).then_some(call.arguments[2])?;
     let known = i32::from_ne_bytes(read(call, address, size_of::<i32>()).try_into().ok()?);
     Some(transfer(call, SYS_process_vm_writev, address, &mut upwell_snapshot::ids::present(known).to_ne_bytes()))
+}
+
+/// The file that it maps for writing.
+pub fn mapped_file(call: &HeldCall) -> Option<PathBuf> {
+    let [_, _, access, _, descriptor, _] = call.arguments.map(|it| it as c_int);
+    (call.number == SYS_mmap && access & PROT_WRITE != 0).then_some(())?;
+    fs::read_link(format!("/proc/{}/fd/{descriptor}", call.thread)).ok().filter(|it| it.is_file())
 }
 
 /// Whether it reaches a server. The C library tries for some that are seldom there.

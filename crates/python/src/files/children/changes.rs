@@ -69,7 +69,7 @@ pub struct Sign {
     seen_at: SystemTime,
 }
 
-fn is_jobs(path: &Path) -> bool {
+pub fn is_jobs(path: &Path) -> bool {
     let is_memory = SHARED_MEMORY.iter().any(|start| path.as_os_str().as_bytes().starts_with(start.as_bytes()));
     crate::files::is_users(path) && !is_memory && !upwell_interpose::is_installed(&c_string(path))
 }

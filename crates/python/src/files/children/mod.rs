@@ -123,6 +123,10 @@ fn place_of(path: &Path) -> PathBuf {
 
 fn note_changes() {
     HAS_CHANGES.store(true, SeqCst);
+    note_stores();
+}
+
+fn note_stores() {
     IS_LISTENING.swap(false, SeqCst).then(|| tell_listener(false));
 }
 

@@ -18,7 +18,7 @@ use upwell_link::supervisor::{Answer, HeldCall, Link};
 use upwell_snapshot::incarnation;
 
 use super::calls::{self, Kind, PathCall, WriteCall};
-use super::changes::{Change, Deed, Sign};
+use super::changes::{Change, Deed, Sign, is_jobs};
 use super::growing::Growing;
 use super::scratch::Scratch;
 use crate::files::cutting::{self, Outcome};
@@ -151,6 +151,12 @@ pub fn serve() {
                 super::signals::expect(&call, signal, || _ = super::has_changes().then(leave_to_history));
                 _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
             }
+            Ok(Step::Maps(call)) => {
+                // Its stores are not seen. An earlier cut would repeat them in silence, where a replay warns.
+                super::note_stores();
+                leave_to_history();
+                _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
+            }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => await_call(link),
             // Somebody has killed the supervisor, so the children can write no more. The job is recovered.
             Err(_) => _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL),
@@ -168,6 +174,7 @@ enum Step {
     /// Its pause has this thread make its call again.
     NeedsCut(i32),
     Signals(HeldCall, i32),
+    Maps(HeldCall),
 }
 
 fn leave_to_history() {
@@ -213,6 +220,9 @@ impl State {
         // No cut from before that may be the last, or a restore would not know that it may have.
         if calls::connects(call) && !super::HAVE_CONNECTED.swap(true, SeqCst) && super::has_changes() {
             return Ok(Step::NeedsCut(call.thread));
+        }
+        if calls::mapped_file(call).is_some_and(|it| is_jobs(&it)) {
+            return Ok(Step::Maps(*call));
         }
         calls::translate_group(call);
         let (mut by_path, write) = (PathCall::of(call), WriteCall::of(call));
