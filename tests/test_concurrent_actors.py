@@ -269,6 +269,9 @@ class Busy:
             (self.folder / "saved").touch()
         return vars(self)
 
+    def __setstate__(self, state):
+        vars(self).update(state)
+
     def serve(self, number):
         attempt(self.folder / str(number))
         time.sleep(0.07)

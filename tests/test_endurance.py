@@ -42,6 +42,9 @@ def test_a_checkpoint_does_not_wait_behind_a_long_queue_of_slow_calls(disconnect
                 saved_again.touch()
             return vars(self)
 
+        def __setstate__(self, state):
+            vars(self).update(state)
+
         def step(self):
             is_slow = not saved_again.exists()
             time.sleep(0.1 * is_slow)
