@@ -20,7 +20,7 @@ from upwell import _recording
 from upwell._native import CoveredChanges, Noise, Performer, Recorder
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, replayed, site_of, unrecorded
-from upwell._worker.inputs import markers, sites
+from upwell._worker.inputs import disks, markers, sites
 from upwell._worker.inputs.sites import Author
 from upwell._worker.overlap.spawning import here
 
@@ -216,6 +216,8 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, f
     if (strand := here.strand) and strand.is_background:
         with strand.turns.mutex:
             strand.record_inputs()
+    # A replay's scratch is no new change. To turn to a cut for it would leave it lying.
+    follows_up = follows_up or bool(path and disks.is_remade(path))
     Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
 
 

@@ -119,7 +119,7 @@ class Session:
             commits_itself = may_write and not connection.in_transaction and not _opens_transaction(connection, verb)
             if may_write and not connection.in_transaction and Noise.has_new_draw():
                 Noise.save_ahead()  # A cut ahead of the commit is of no use once that has been made.
-            if commits_itself:
+            if commits_itself and not (self.path and disks.is_remade(self.path)):  # That is a replay's scratch.
                 outside.save_news()
             self._has_written |= may_write
             with native_reads.unseen():
