@@ -2,7 +2,7 @@
 
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicUsize, Ordering::SeqCst};
 
 use libc::*;
 
@@ -16,15 +16,26 @@ static HAS_LISTENED: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; 
 /// By the low bits of the descriptor.
 static WAS_BOUND: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; 1 << 16];
 
+/// The last sockets that it has connected, until their ports are known.
+static DIALING: [AtomicUsize; 64] = [const { AtomicUsize::new(NO_SOCKET) }; 64];
+static DIALS: AtomicUsize = AtomicUsize::new(0);
+/// By the port of such a socket, that of its peer.
+static DIALED: [AtomicU16; 1 << 16] = [const { AtomicU16::new(0) }; 1 << 16];
+const NO_SOCKET: usize = usize::MAX;
+
 enum Name {
     Port(u16),
     Path,
 }
 
 fn name_of(socket: usize) -> Option<Name> {
+    ask_name(SYS_getsockname, socket)
+}
+
+fn ask_name(call: c_long, socket: usize) -> Option<Name> {
     let (mut address, mut length) = ([0u16; 2], size_of::<[u16; 2]>() as socklen_t);
     // SAFETY: only those two are written to.
-    let result = unsafe { sys::call(SYS_getsockname, [socket, address_mut(&mut address), address_mut(&mut length)]) };
+    let result = unsafe { sys::call(call, [socket, address_mut(&mut address), address_mut(&mut length)]) };
     match (result, c_int::from(address[0])) {
         (0, AF_INET | AF_INET6) => Some(Name::Port(address[1])),
         (0, AF_UNIX) => (length as usize > size_of::<sa_family_t>()).then_some(Name::Path),
@@ -32,11 +43,30 @@ fn name_of(socket: usize) -> Option<Name> {
     }
 }
 
-fn is_for_datagrams(socket: usize) -> bool {
-    let (mut kind, mut length): (c_int, _) = (0, size_of::<c_int>() as socklen_t);
-    let arguments = [socket, SOL_SOCKET as usize, SO_TYPE as usize, address_mut(&mut kind), address_mut(&mut length)];
+/// Its first word.
+fn option_of(socket: usize, name: c_int) -> Option<c_int> {
+    let (mut value, mut length): (c_int, _) = (0, size_of::<c_int>() as socklen_t);
+    let arguments = [socket, SOL_SOCKET as usize, name as usize, address_mut(&mut value), address_mut(&mut length)];
     // SAFETY: only those two are written to.
-    unsafe { sys::call(SYS_getsockopt, arguments) == 0 && kind == SOCK_DGRAM }
+    unsafe { sys::call(SYS_getsockopt, arguments) == 0 }.then_some(value)
+}
+
+fn learn_ports() {
+    for place in DIALING.iter().filter(|place| place.load(SeqCst) != NO_SOCKET) {
+        let socket = place.load(SeqCst);
+        match (name_of(socket), ask_name(SYS_getpeername, socket)) {
+            (Some(Name::Port(own)), Some(Name::Port(peer))) => DIALED[usize::from(own)].store(peer, SeqCst),
+            (Some(Name::Port(_)), _) => continue,
+            _ => {}
+        }
+        _ = place.compare_exchange(socket, NO_SOCKET, SeqCst, SeqCst);
+    }
+}
+
+/// A replay would send again what the process has sent itself.
+fn has_outside_client(socket: usize, port: u16) -> bool {
+    learn_ports();
+    matches!(ask_name(SYS_getpeername, socket), Some(Name::Port(peer)) if DIALED[usize::from(peer)].load(SeqCst) != port)
 }
 
 /// For each call, claimed or not.
@@ -45,7 +75,11 @@ pub fn look_at(call: &Syscall) {
     if call.number == SYS_bind {
         HAS_BOUND.store(true, SeqCst);
     }
+    if call.number == SYS_close && HAS_BOUND.load(SeqCst) {
+        learn_ports();
+    }
     match call.number {
+        SYS_connect => DIALING[DIALS.fetch_add(1, SeqCst) % DIALING.len()].store(socket, SeqCst),
         SYS_bind | SYS_close if HAS_BOUND.load(SeqCst) => {
             WAS_BOUND[usize::from(socket as u16)].store(call.number == SYS_bind, SeqCst);
         }
@@ -71,9 +105,10 @@ pub fn sends_to_client(call: &Syscall) -> Option<bool> {
     };
     (HAS_BOUND.load(SeqCst) && descriptors::is_unknown(socket as c_int)).then_some(())?;
     let is_served = match name_of(socket)? {
-        _ if is_for_datagrams(socket) => WAS_BOUND[usize::from(socket as u16)].load(SeqCst),
-        Name::Port(port) => HAS_LISTENED[usize::from(port)].load(SeqCst),
-        Name::Path => true,
+        _ if option_of(socket, SO_TYPE) == Some(SOCK_DGRAM) => WAS_BOUND[usize::from(socket as u16)].load(SeqCst),
+        Name::Port(port) => HAS_LISTENED[usize::from(port)].load(SeqCst) && has_outside_client(socket, port),
+        // SAFETY: it has no arguments.
+        Name::Path => option_of(socket, SO_PEERCRED) != Some(unsafe { sys::call(SYS_getpid, []) } as c_int),
     };
     is_served.then_some(sends)
 }
