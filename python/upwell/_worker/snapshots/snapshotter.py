@@ -193,6 +193,8 @@ class Snapshotter:
     def with_reply(self, run: Run) -> bool:
         """Takes a savepoint after a call's last line. Returns whether that has been kept."""
         if Recorder.is_replaying():  # It has left out some of its history, which no savepoint cuts.
+            if process.actor and process.actor.is_replying:
+                self.cuts.begin(is_needed=True)
             return False
         if self._pace.failures >= _TRIES and self.cuts.cover_outputs():
             return False

@@ -266,9 +266,11 @@ impl Reception<'_> {
         let (id, refusals) = (caller.id, std::mem::take(&mut caller.ready));
         let requests: Vec<_> = caller.backlog.drain(..refusals.len()).collect();
         let blobs: Vec<_> = requests.iter().flat_map(blobs_of).collect();
+        let only_replies = requests.iter().all(|it| !it.op.is_output() || matches!(it.op, Op::Finish(_) | Op::Cut(_)));
         let mut batch = requests.into_iter().zip(refusals);
         let Some((Request { op: Op::Cut(cut), .. }, refusal)) = batch.next() else { unreachable!("one comes first") };
         let may_keep = refusal.is_none() && cuts::can_keep(self.desk.ledger, self.desk.executor, session, &cut);
+        let may_catch_up = refusal.is_none() && only_replies;
         // A flush logs nothing, so it would be confirmed before the cut that it waits for had been saved.
         let (flushes, batch): (Vec<_>, Vec<_>) = batch.partition(|(request, _)| matches!(request.op, Op::Flush));
         let mut flaw = None;
@@ -283,6 +285,8 @@ impl Reception<'_> {
         }
         let Desk { ledger, executor, interruptions, keeper, .. } = &mut self.desk;
         if !interruptions.is_silenced(session) {
+            // A call that has left out some of its history has no more to replay once it has replied.
+            let may_keep = may_keep || (may_catch_up && cuts::can_keep(ledger, executor, session, &cut));
             cuts::record(cx, ledger, executor, session, *cut, may_keep && flaw.is_none());
         }
         blobs.into_iter().for_each(|blob| keeper.let_go(ledger, blob));
