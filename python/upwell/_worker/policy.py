@@ -55,6 +55,7 @@ class CheckpointPolicy:
         is_noisy, locked = _is_noisy(actor), self._snapshots.locked_files
         if is_noisy and (not actor.has_images_with_replies() or self._snapshots.cuts.cover_outputs()):
             self._snapshots.cuts.begin(is_needed=True)
+            is_noisy = actor.is_due_for_noise(run) and not self._snapshots.cuts.can_be_had()
         return bool(
             needs_pickle
             or actor.settings.checkpoint == "every_call"
@@ -67,6 +68,9 @@ class CheckpointPolicy:
         )
 
     def _have_maps_outrun_image(self, actor: HostedActor) -> bool:
+        # The reply's cut holds them. A segment's maker was seen to be replayed in spite of cuts.
+        if Noise.has_net() and self._snapshots.cuts.cover_outputs() and not maps.has_segments():
+            return False
         return actor.has_images_with_replies() and self._snapshots.open_files.have_maps_outrun_image()
 
 

@@ -169,6 +169,10 @@ def has_any() -> bool:
     return bool(paths or ProtectedMaps.all())
 
 
+def has_segments() -> bool:
+    return bool(_segments)
+
+
 def note_segment(path: str, *, is_afresh: bool) -> None:
     _segments.add(path)
     note_file(path, is_afresh=is_afresh)
