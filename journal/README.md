@@ -374,6 +374,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O867](bugs/O867-snapshot-takes-a-low-descriptor.md): a snapshot took a descriptor that a script had just closed.
 - [K864](bugs/K864-restored-process-lost-its-claims.md): a process that was restored from a cut lost its claims.
 - [K930](bugs/K930-appends-wait-for-the-writer.md): a new actor that appended from C never answered.
+- [K931](bugs/K931-reminder-in-dlopen.md): a long step could hang for ever as it loaded a library.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock piled up on a crowded machine.
 - [N970](bugs/N970-constructor-stands-still.md): on a large cluster a job can stand still for a minute. **Still open, in whole or in part.**
 - [N861](bugs/N861-actor-never-answered.md): a new actor never answered. **Still open, in whole or in part.**

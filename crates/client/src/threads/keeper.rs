@@ -102,8 +102,10 @@ impl Keeper {
             let timeout =
                 timeout.into_iter().chain(due_in).chain(look_in).chain(is_nudged.then_some(ATTENTION_TICK)).min();
             let signs_of_life = state.connection.as_ref().filter(|_| is_watching).map(|it| it.signs_of_life);
+            let reminder = state.pool.long_steps.due.take();
             drop(state);
 
+            reminder.inspect(|remind| remind());
             if self.has_shard_moved(signs_of_life) {
                 exchange.state().disconnect("its shard has moved");
             } else if let Some(timeout) = self.overlong_silence() {

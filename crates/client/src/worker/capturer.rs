@@ -65,9 +65,9 @@ impl Session {
 }
 
 impl Capturer<'_> {
-    /// `listener` is called under the session's lock.
-    pub fn on_long_step(self, listener: impl Fn() + Send + 'static) -> Result<(), Error> {
-        self.0.author.exchange.open()?.pool.long_steps.listener = Some(Box::new(listener));
+    /// `listener` is called by the keeper.
+    pub fn on_long_step(self, listener: impl Fn() + Send + Sync + 'static) -> Result<(), Error> {
+        self.0.author.exchange.open()?.pool.long_steps.listener = Some(Arc::new(listener));
         Ok(())
     }
 

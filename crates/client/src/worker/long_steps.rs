@@ -2,6 +2,7 @@
 //!
 //! A busy worker's keeper wakes about once a second for this, and an idle one's never.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use upwell_protocol::Time;
@@ -12,10 +13,13 @@ const LEAST_GAP: Duration = Duration::from_millis(250);
 /// A reminder starts a thread and takes the interpreter's lock, so the gaps grow to one part in this many of a step's age.
 const GAP_SHARE: u32 = 8;
 
+pub type Listener = Arc<dyn Fn() + Send + Sync>;
+
 #[derive(Default)]
 pub struct LongSteps {
-    /// It is called under the session's lock.
-    pub listener: Option<Box<dyn Fn() + Send>>,
+    pub listener: Option<Listener>,
+    /// To be called without the session's lock: a new thread needs the loader's, and `dlopen` takes ours under that.
+    pub due: Option<Listener>,
     look_at: Option<Time>,
 }
 
@@ -32,7 +36,7 @@ impl LongSteps {
             let began = work.oldest_undeclared();
             self.look_at = began.map(|began| began + LONG_STEP);
             if self.look_at? <= now {
-                self.listener.iter().for_each(|listener| listener());
+                self.due = self.listener.clone();
                 self.look_at = Some(now + ((now - began?) / GAP_SHARE).clamp(LEAST_GAP, LONG_STEP));
             }
         }
