@@ -17,21 +17,37 @@ Of 32 cases of the failing workloads that were then run on the first release, 26
 
 Once images held children, 38 of 39 cases with child processes were right, and the other ran out of time.
 
-Not traced, and seen on `2bf452a4` or later: `LoguruRotation-async-storm` loses lines, `TensorStoreCounts-task-storm` counts twice, and so did `LargeMap-actor-storm` in one run. All three are silent.
-
 ## Wrong guesses
 
 - **That every workload could be given its folder.** That one `mkdir` kept all from snapshots, and hid every other failure. It is now made on first use.
 - **That a node with no cores runs nothing.** An actor that needs none ran there, and wrote to the host's `/mnt`. That node now has disks of its own too.
 - **That a thawed worker makes at most one more write.** With 20 ms or so between writes it made none. With almost none it made 5 to 14, into a version that its successor had since confirmed.
 
-## The run on `1f70f71f`
+## The cases that were wrong on `1f70f71f`
 
-These have no ID yet, and none was traced.
+Each cell is one run, of `storm` or of seven plain deaths. The last column is of some commit after the fix, and not always of every host.
 
-| Case | What happens | Runs | On `92083cef`, in one run |
+| Workload | Bug | On `af1d8923` | After its fix |
 |---|---|---|---|
-| `Hdf5Buffer-async-storm` | The actor dies, since "another process" is said to have written to its file. There is none | 3 of 4 | Exact |
-| `ShellRows-task-storm` | Commands have appended three to six rows too many, mostly with no warning | 4 of 4 | Two, with a warning |
-| `LargeMap-task-storm` | `WorkerCrashedError` | 4 of 4 | A wrong answer |
-| `ShellSession-actor-storm` | The shell keeps another value than it had told, and nothing is said. The disk had just been full | 1 of 4 | Not run |
+| `LargeMap` | [F941](bugs/F941-own-large-map.md), and F6 in an async actor | Wrong | Exact in three hosts |
+| `XgBoostRounds`, `FaissMemory` | F800 | Wrong | The first was exact |
+| `RocksDbTotals` | F801 | Wrong | Exact |
+| `LoguruRotation`, `ShellRows` | F865 | Wrong | Exact |
+| `OptunaJournal` | R805 | Wrong in a task | Exact in an actor |
+| `TelemetrySpans`, `ZeroMqAdder` | L7 | Wrong, but for the first in a task | Exact |
+| `WatchedFolder` | R803 | Wrong | Exact |
+| `UvloopInThread`, `DaskThreads`, `TrioNursery` | R804 | Wrong | Exact |
+| `Hdf5Buffer-async`, `NpzSpool-async`, `ShellSession-actor`, `TensorStoreCounts-task` | Never traced | Exact, and all but the second under `siege` too | They fail too seldom for a run to show a fix |
+
+## What the fixes broke
+
+On `02d39e46`, 63 workloads ran under `storm`, each in one host that was drawn at random. Of these, 59 were exact.
+
+| Case | What happened |
+|---|---|
+| `FastApiAdder-async` | Each restore crashed in uvloop. It was exact once the net refused `io_uring` |
+| `ShelvedVisits-task` | `filelock` took the restored process for a fork. It was exact once [a library's PIDs compared equal](bugs/L7-stored-process.md) |
+| `GrpcAdder-task` | [K943](bugs/K943-own-connection-is-reset.md) |
+| `ReloadedRegressor-async` | [F942](bugs/F942-own-file-comes-back-empty.md) |
+
+So a job that was right by replay may be wrong by a cut. After a change that gives more jobs cuts, run the cases that were right, and not only those that it was meant for.
