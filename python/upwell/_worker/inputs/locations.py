@@ -91,6 +91,7 @@ def _record(name: str, module: Any) -> None:
         if name != "getpid" or author is sites.Author.ENGINE:
             return real()
         may_show = author is sites.Author.PACKAGE and not sites.only_compares(frame)
+        may_show &= frame.f_code.co_filename not in pids.file_namers
         if may_show and Recorder.is_recording() and not sites.is_importing(frame):
             Noise.note()
         return pids.for_library()

@@ -13,7 +13,7 @@ from os import getpid
 from types import FrameType
 
 from upwell._recording import recall, record, unrecorded
-from upwell._worker.inputs import disks, owned, sites
+from upwell._worker.inputs import disks, owned, pids, sites
 
 
 def first_name(frame: FrameType, path: str) -> str:
@@ -23,6 +23,7 @@ def first_name(frame: FrameType, path: str) -> str:
     folder, name = os.path.split(path)
     if str(pid := getpid()) not in name or len(parts := re.split(rf"(?<!\d){pid}(?!\d)", name)) == 1:
         return path
+    pids.file_namers.add(frame.f_code.co_filename)
     past = recall(site := sites.at(frame, "named by PID", folder, *parts))
     first: str = past[0] if past else record(site, path)
     if first != path and not _take_over(first, path, re.compile(r"\d+".join(map(re.escape, parts)))):
