@@ -166,3 +166,10 @@ def test_only_an_actor_that_needs_them_takes_cuts(on_cluster):
     get([plain.add.remote(), racer.call.remote(0)])
     until(lambda: takes_cuts(racer))
     assert not takes_cuts(plain)
+
+
+def test_a_program_that_runs_ahead_has_them_too(own_cluster, tmp_path):
+    own_cluster.up(3, 1)
+    upwell.init(own_cluster.address, run_ahead=True)
+    racer = Racer.remote(ledger := Ledger.remote())
+    assert race_amid(lambda _: upwell.kill(racer, no_restart=False) or 1, racer, ledger) >= 1

@@ -1,32 +1,22 @@
 """Jobs whose replays differ, and which then go on from a cut that was kept in reserve."""
 
 import asyncio
+import ctypes
 import os
+import secrets
 import socket
 import socketserver
+import subprocess
+import sys
 import threading
 import time
 
 import pytest
 
 import upwell
-from support import kill_process_of, unreplayable, until
+from recovery.pauses import kill_paused, pause_once
+from support import kill_process_of, unreplayable
 from upwell import get, remote
-from upwell._recording import _Unrecorded
-
-
-def pause_once(folder):
-    """Until the test has killed its worker. It is hidden as the engine's own reads are."""
-    with _Unrecorded():
-        if not (folder / "pid").is_symlink():
-            (folder / "pid").symlink_to(str(os.getpid()))
-        until((folder / "killed").exists)
-
-
-def kill_paused(folder):
-    until((folder / "pid").is_symlink)
-    os.kill(int(os.readlink(folder / "pid")), 9)
-    (folder / "killed").touch()
 
 
 def test_an_actor_that_keeps_a_connection_has_what_it_had_shown(on_cluster, tmp_path):
@@ -46,11 +36,46 @@ def test_an_actor_that_keeps_a_connection_has_what_it_had_shown(on_cluster, tmp_
         assert get(client.draw.remote())[:3] == shown
 
 
-def test_so_has_one_that_keeps_a_terminal(on_cluster, tmp_path):
+def open_fifo(folder):
+    os.mkfifo(folder / "fifo")
+    return os.open(folder / "fifo", os.O_RDWR)
+
+
+def share_memory(_):
+    """System V's, which is removed once no process has it."""
+    libc = ctypes.CDLL(None)
+    segment = libc.shmget(0, 4096, 0o600)
+    return libc.shmat(segment, None, 0), libc.shmctl(segment, 0, None)
+
+
+def open_terminal(_):
+    return os.openpty()
+
+
+def make_timer(_):
+    return ctypes.CDLL(None).timer_create(time.CLOCK_MONOTONIC, None, ctypes.byref(ctypes.c_void_p()))
+
+
+def delete_working_folder(folder):
+    (folder / "gone").mkdir()
+    os.chdir(folder / "gone")
+    (folder / "gone").rmdir()
+
+
+def start_child_with_timer(_):
+    code = "import ctypes; ctypes.CDLL(None).timer_create(1, None, ctypes.byref(ctypes.c_void_p())); print(); input()"
+    child = subprocess.Popen([sys.executable, "-uc", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    return child, child.stdout.readline()
+
+
+@pytest.mark.parametrize(
+    "make", [open_terminal, open_fifo, share_memory, make_timer, delete_working_folder, start_child_with_timer]
+)
+def test_so_has_one_that_keeps_what_no_image_holds(on_cluster, tmp_path, make):
     @remote(max_concurrency=2)
     class Console:
         def __init__(self):
-            self.terminal, self.seen = os.openpty(), []
+            self.thing, self.seen = make(tmp_path), []
 
         def draw(self):
             self.seen.append(unreplayable())
@@ -92,7 +117,9 @@ def test_so_has_an_async_one_that_reads_a_stream_unrecorded(on_cluster, tmp_path
         server.shutdown()
 
 
-@pytest.mark.parametrize(("saves", "read"), [(None, time.time_ns), (True, lambda: os.urandom(8).hex())])
+@pytest.mark.parametrize(
+    ("saves", "read"), [(None, time.time_ns), (True, secrets.token_hex), (None, secrets.token_hex)]
+)
 def test_lines_with_an_unrecorded_stamp_are_written_once(on_cluster, tmp_path, saves, read):
     @remote
     def write():
