@@ -52,3 +52,4 @@ compares the file with one from before: it needs O. The job is the same in both,
   That was taken for a proof, and is none: the command's own system calls could be translated, as a restored child's are.
 - **The user's own `os.getpid()`** is a plain N, by which programs kill a worker or notice a recovery. The `int` that libraries get would mend a comparison, but break the second use, and `yaml.safe_dump` refuses it.
 - **A native library with a pool of keys** still takes a restore for a fork.
+- **A module that names a file by the PID,** as joblib does for each entry of its cache, makes no noise by asking for it. If it also shows the number, its replay differs.
