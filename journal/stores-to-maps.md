@@ -50,3 +50,12 @@ A coroutine that goes on 500 times beside a map of 30 MB, and stores nothing, wa
 
 - **That a fork had to end the protection.** Only the child's does. But to end the views there showed a replay its own stores, so they are shared with the child instead.
 - **That a copy at a stretch's start made it exact.** A store at a random place was made again at another, since the entropy had not been saved.
+- **That an actor's image with each reply could stay beside its cuts.** With both, each image is whole, and 300 calls took 145 s and not 45. Without the image they took 65 s, at a load of about 110.
+  An actor with `shared_memory` keeps both. With cuts alone, a segment's maker was replayed and died in one run of four, and left its segment behind in another. Neither was traced.
+
+## Left
+
+- **A child process's stores** are not seen (`child_adds_to_a_map_twice.py`). It would need protection of its own, and views once it is restored.
+- **A store that the recovery does not make again** stays, as when its place rested on a race or on another process's store. Nothing tells it from another's.
+- **Threads that take no turns** may store beside the one that faulted. A view waits a quarter of a second for them, and one whose own thread never comes to rest ends after two seconds with no progress. Both are guesses.
+- **After 20,000 steps** in one run of blocks, words are compared as before.

@@ -68,3 +68,5 @@ and the cancellation of a generator method. All are gone, since [a cut](../cuts.
 The test is `test_an_actor_that_can_have_no_snapshot_keeps_its_calls_and_is_not_pickled`.
 
 Two more were kept at first, as if the user had asked: a drain to machines that no image fits, and `savepoint()` where there can be no snapshot. But neither asks to lose state. The one now waits and the other warns. That leaves a GPU, for which nothing has been tried, since none could be had.
+
+**What that broke.** A call that had differed, and had left out some of its history, could have no image, and had been pickled. With nothing saved, its actor died at its next recovery. The node now keeps a cut that goes with such a reply.
