@@ -3,7 +3,7 @@
 ## The problem
 
 Two jobs take turns at one file, under a library's lock. One dies with the lock, the kernel gives it to the other, and that one writes. The first comes back with a memory of a file that is no more ([K54](bugs/K54-restore-undoes-anothers-writes.md)).
-With a task and an actor at one LMDB file and three kills, three runs of three were wrong.
+With a task and an actor at one LMDB file and three kills, three runs of three were wrong while no waiter heeded the reservations.
 
 ## Options
 
@@ -22,6 +22,11 @@ With a task and an actor at one LMDB file and three kills, three runs of three w
 - **It names something that ends:** a call's result, or an actor. A waiter asks the cluster for that, so a killed job leaves nobody waiting.
 - **The waiter lends out its core,** or a pool of waiters could keep the holder from ever being run again.
 - **LMDB's lock is a robust mutex,** which no system call shows. Its functions are rebound, at the cost of a test and a jump for any other mutex. A commit now takes three cuts and not two, since the last must not count on the lock.
+
+## What it costs
+
+A task's commit to LMDB took 127 ms, against 65 before. Each is the median of 120 in one run, with three nodes on one disk at a load of about 85, and other changes lie between the two builds.
+The third cut could be left to a thread of the engine's while no other process has the table open. That was not built.
 
 ## Wrong guesses
 

@@ -11,3 +11,6 @@ And a file that was begun afresh with no tape had no cut ahead of it, since to w
 Another goes ahead of closing a file that no tape has, so that a replay does not write it over a later version.
 
 **Test.** `native_update_of_a_model_is_made_twice.py` has eight ways. Six were wrong, two of them in tasks, which read in a library's thread.
+
+**Cost.** Each file that a library's thread writes takes a cut, so a data set of 500 parts ran out its 40 s. The savers that are logged as a whole are now spared that, but not, say, Polars' sinks.
+A job that has changed a file after such a read keeps no cut in reserve, so a recovery resets its connections.

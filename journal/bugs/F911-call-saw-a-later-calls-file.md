@@ -9,3 +9,4 @@
 **Fix.** It does if any other has, too. A first try asked the session for tapes with news, and missed those that the gate was holding for a cut.
 
 **Test.** `files/call_sees_a_later_calls_file.py`.
+Four runs of four with sixteen kills were then exact.
