@@ -74,7 +74,7 @@ Of the 125 ms that such a first delta took in a profile, 93 were the pause, 15 t
 - **That every cut could wait for room.** An async actor then could not start on a disk of 120 MB. So one that has only loops, and has shown no noise, still does without.
 - **That the node could mark a task as exact when its chain was lost.** The simulator's unseeded tasks, which may differ, then failed in 4 seeds. The replaying worker says so instead.
 - **That a task which reads a clock afresh could fail when it differs.** The first release's have no cuts, and must go on after an upgrade.
-- **That every thread is a race.** JAX starts a timer and cancels it, and its programs became twice as slow. A library's timer now counts only once it fires, and tqdm's monitor never.
+- **That every thread is a race.** JAX starts a timer and cancels it, and its programs became twice as slow. A library's timer now counts only once it fires, and tqdm's monitor never. Nor does the feeder of a `multiprocessing` queue: a test with a DataLoader took 54 s without it and 82 with, side by side, once.
 - **That a mapping which is left out merely fails.** uvloop crashed on its `io_uring` after each restore. The net now refuses to make one.
 - **That an async actor's noise was its own.** Once it had started a child, each wait of its loop was noise, for the loop's alarm.
 

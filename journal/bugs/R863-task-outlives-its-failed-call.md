@@ -8,8 +8,6 @@
 
 To cancel it only after a crash by the process's own doing would miss a task that takes all the memory. To keep the call open until its tasks had ended would stop its actor's checkpoints. Neither was built.
 
-**Test.** `test_a_task_that_outlives_its_failed_call_is_cancelled_once_it_has_crashed_again`.
-
 **Cost.** An innocent task of a failed call is cancelled at its actor's next death.
 
 **Still open.** If the task crashes as soon as it runs, and only cuts could bring the actor back, that died in one run of five. It had in seven of ten, until a chain was no longer dropped as doomed during unwinding.

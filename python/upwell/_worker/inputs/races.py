@@ -49,8 +49,8 @@ def note() -> None:
 
 
 def is_harmless(thread: threading.Thread) -> bool:
-    """tqdm's only draws progress bars again."""
-    return thread.name.startswith("upwell") or type(thread).__module__ == "tqdm._monitor"
+    """tqdm's only draws progress bars again. A queue's feeder only writes to a pipe, which the net sees."""
+    return thread.name.startswith(("upwell", "QueueFeederThread")) or type(thread).__module__ == "tqdm._monitor"
 
 
 def prelude(starter: FrameType | None, *, is_daemon: bool) -> Callable[[], None] | None:
