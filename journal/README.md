@@ -162,7 +162,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F691](bugs/F691-back-on-an-old-disk.md): a job took its own stale files for another's.
 - [F800](bugs/F800-native-update-is-made-twice.md): a model that native code updates gets a round twice.
 - [F801](bugs/F801-own-folder-prevents-snapshots.md): RocksDB on its machine's own disk keeps a job from snapshots.
-- [F941](bugs/F941-own-large-map.md): a plain actor adds twice to a large map that it has made. **Still open, in whole or in part.**
+- [F941](bugs/F941-own-large-map.md): a plain actor adds twice to a large map that it has made.
 - [F942](bugs/F942-own-file-comes-back-empty.md): an async actor finds its own file empty. **Still open, in whole or in part.**
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
@@ -245,7 +245,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor.
 - [K400](bugs/K400-gaps-in-the-first-upgrade.md): two gaps in the upgrade from the first release.
 - [K670](bugs/K670-children-had-no-checkpoint.md): an actor with a child process had no checkpoint.
-- [K671](bugs/K671-what-a-tree-leaves-out.md): what a snapshot of child processes leaves out.
+- [K671](bugs/K671-what-a-tree-leaves-out.md): what a snapshot of child processes leaves out. **Still open, in whole or in part.**
 - [L1](bugs/L1-cache-comes-back-empty.md): a `functools.cache` around a decorated function or a class came back empty.
 - [L2](bugs/L2-cached-class.md): a class that a module had cached made a re-run apply its calls twice.
 - [L3](bugs/L3-numpy-now.md): NumPy's "now" changed in a replay.
@@ -254,16 +254,16 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good.
 - [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore. **Still open, in whole or in part.**
 - [L70](bugs/L70-executors-loops-given-early-turns.md): a threaded actor whose executor's jobs ran their own loops hung in its replay.
-- [M1](bugs/M1-small-values.md): small values that are put kill nodes.
+- [M1](bugs/M1-small-values.md): small values that are put kill nodes. **Still open, in whole or in part.**
 - [M2](bugs/M2-small-calls.md): the calls since a checkpoint kill nodes. **Still open, in whole or in part.**
-- [M3](bugs/M3-checkpoint-kills.md): a checkpoint kills a large actor.
+- [M3](bugs/M3-checkpoint-kills.md): a checkpoint kills a large actor. **Still open, in whole or in part.**
 - [M4](bugs/M4-large-value.md): one large value kills smaller machines.
 - [M5](bugs/M5-nested-cgroup.md): a backlog ignores its node's cgroup.
 - [M6](bugs/M6-oversized-arguments.md): a task whose arguments do not fit is retried for ever.
 - [M7](bugs/M7-get-beyond-the-store.md): a `get` of more than the store holds is quadratic.
 - [M8](bugs/M8-fit-alone.md): tasks that each fit in memory kill one another.
 - [M9](bugs/M9-producers-first.md): all producers run before any consumer.
-- [M10](bugs/M10-wide-task.md): a wide task starves.
+- [M10](bugs/M10-wide-task.md): a wide task starves. **Still open, in whole or in part.**
 - [M11](bugs/M11-no-descriptors.md): a node without descriptors tells no script.
 - [M12](bugs/M12-one-thread.md): reserved cores get one thread.
 - [M13](bugs/M13-leaking-actor.md): a leaking actor crashes for ever.
