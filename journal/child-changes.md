@@ -56,3 +56,9 @@ One run each, in seconds, on one node of a machine at a load of 100 to 180.
 | `gcc` on one line | 0.8 | 2.2 |
 
 Without root a filter needs `no_new_privs`, so `sudo` inside a script fails. A signal that comes in the instant before the supervisor has taken a call can still give `EINTR`.
+
+## Not done
+
+- The guesses from a command's arguments, a pool's audit hook and `siblings.py` stay, since nodes with no net have nothing else.
+- Talking to a child is no faster. A task with a `DataLoader` took 278 cuts for 120 batches, of about 90 ms each at a load of 70. One goes with each call that it makes.
+  The other was found in the `connect` by which it fetches a batch's memory, and is first refused for that socket. Each pause has every child make some dozens of system calls, which could be made in one run.
