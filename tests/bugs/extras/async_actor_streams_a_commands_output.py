@@ -46,11 +46,12 @@ class Runner:
         return pieces
 
     async def check(self):
-        child = await shell("echo ready; sleep 1")
+        child = await shell(f"echo ready; until [ -e {DIR}/checked ]; do sleep .2; done; sleep 1")
         await child.stdout.readline()
         await asyncio.sleep(0.1)
         if child.returncode is not None:
             raise RuntimeError("it exited early")
+        os.mkdir(f"{DIR}/checked")
         return await child.wait()
 
     async def add(self):
