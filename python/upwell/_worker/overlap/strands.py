@@ -401,7 +401,9 @@ class Strand:
         # It starts a thread meanwhile, which takes long on a busy machine.
         clock, patience_s = WakingClock(), PATIENCE_S if thing is shared else _LOOSE_PATIENCE_S
         while not is_ready():
-            is_any_running = any(it.is_outside and it is not self for it in list(self.turns.loose))
+            # A loop is not known to be loose until after its first use of an executor.
+            others = list(self.turns.strands.values() if thing is shared else self.turns.loose)
+            is_any_running = any(it.is_outside and it is not self for it in others)
             if not is_any_running or clock.elapsed_s() > patience_s:
                 return is_ready()
             self.doze(_LOOSE_PATIENCE_S / 200)
