@@ -57,7 +57,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [what a panic costs](panics.md) · [pinning the formats](formats.md) · [opening what a release has stored](upgrades.md)
 
 **How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) · [real libraries](library-workloads.md) ·
-[failures that came and went](failures-that-came-and-went.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)
+[failures that came and went](failures-that-came-and-went.md) · [a steady suite](steady-tests.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)
 
 ## Bugs
 

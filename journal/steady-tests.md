@@ -1,0 +1,26 @@
+# Tests that failed only now and then
+
+**The problem.** Two whole runs of about 2,800 tests each had one failure, a different one each time.
+
+**The method.** The wide queue ran four times on a machine with three to six times as many runnable threads as cores. Each failure was then repeated by itself until its cause showed.
+Nothing is ever rerun automatically.
+
+What helped most was evidence from the one run that fails. `until` now says what its condition last saw, and a failed test or bug program lists its cluster's actors and their stacks.
+Reading the tests for races found four small ones. Running them under load found all three of the engine's.
+
+| Failure | How often | Cause | Mend |
+|---|---|---|---|
+| A worker's line never reached the driver | 1 of 300, and none of 3,800 without pytest | `readouterr()` reads its file and then empties it, while a thread prints | The fixture `stderr`, which only reads |
+| A first call never answered | 3 of 3, with twelve actors | [K930](bugs/K930-appends-wait-for-the-writer.md) | In the engine |
+| A task stood still in `dlopen` | About 1 of 8 | [K931](bugs/K931-reminder-in-dlopen.md) | In the engine |
+| A replay of executors died | 3 of 40 | [L70](bugs/L70-executors-loops-given-early-turns.md) | In the engine |
+| A warning where none was allowed | 3 in about 8 runs | Two warnings say only that a recovery would be slow | Tests of exactness leave those out. So they no longer show that a long step could have been saved |
+| An actor that was to die in its replay lived | Once | It was pickled before the kill | It cannot be pickled |
+| 20,000 saves in a row outlasted a limit | Twice, and 114 s on a quiet run | Other programs flood the same disk | One program runs alone, and one submits in a batch |
+| Another cluster takes a dead node's port | Never seen. By arithmetic, some runs in a hundred | Ports began at random | They follow the clock |
+
+**Wrong guesses.** The lost line was first put down to the node, which may hear that a step is over before it has read the step's last unfinished line. That line would then
+be shown late, with the worker's next. The code allows it, but 2,000 tries aimed at it never showed it. And a probe of how near each wait comes to its limit made two tests fail by itself:
+it read the PID as `support.py` was imported, which is an input to a worker.
+
+**Cost.** The tests of deployments now follow the wide queue, which adds two minutes, and that queue has 24 processes on 32 cores instead of 28.
