@@ -1591,7 +1591,7 @@ def open_descriptors() -> list[OpenDescriptor]:
     """It keeps the interpreter's lock."""
 
 def read_without_yielding(path: str) -> bytes:
-    """It keeps the interpreter's lock, so no cut finds the file open."""
+    """It keeps the interpreter's lock, so no cut finds the file open, and no fork inherits it."""
 
 def birth_ns(fd: int) -> int | None: ...
 def image_index(image: Buffer) -> Written: ...

@@ -18,7 +18,7 @@ from os import open as open_for_real
 from pathlib import PurePath
 from stat import S_ISDIR
 
-from upwell._native import Recorder, birth_ns
+from upwell._native import Recorder, birth_ns, read_without_yielding
 from upwell._process import process
 from upwell._recording import excused, recall, record, site_of, unrecorded
 from upwell._worker.inputs import native_reads
@@ -81,8 +81,9 @@ def _mount_table() -> list[tuple[str, str, str]]:
     def unescape(field: bytes) -> str:
         return os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda it: bytes([int(it[1], 8)]), field))
 
-    with unrecorded(), native_reads.unseen(), open("/proc/self/mountinfo", "rb") as table:
-        rows = [(line.split(), line.partition(b" - ")[2].split()[0]) for line in table]
+    with unrecorded(), native_reads.unseen():
+        table = read_without_yielding("/proc/self/mountinfo").splitlines()
+    rows = [(line.split(), line.partition(b" - ")[2].split()[0]) for line in table]
     return [(unescape(fields[3]), unescape(fields[4]), os.fsdecode(kind)) for fields, kind in rows]
 
 

@@ -10,14 +10,13 @@ from __future__ import annotations
 import contextlib
 import fcntl
 import functools
-import io
 import os
 import re
 import struct
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from upwell._native import CoveredChanges, Noise, OwnFiles, open_descriptors
+from upwell._native import CoveredChanges, Noise, OwnFiles, open_descriptors, read_without_yielding
 from upwell._worker.checkpoints import segments
 from upwell._worker.inputs import changes, disks, handles, maps, owned
 from upwell._worker.snapshots import locked_files, open_files
@@ -95,8 +94,7 @@ def _nameless_inodes() -> list[int]:
 
 
 def _writable_maps() -> list[tuple[str, tuple[int, int]]]:
-    with io.FileIO("/proc/self/maps") as table:
-        regions = _WRITABLE_MAP.findall(table.readall())
+    regions = _WRITABLE_MAP.findall(read_without_yielding("/proc/self/maps"))
     return [(os.fsdecode(name), (int(start, 16), int(end, 16))) for start, end, name in regions]
 
 

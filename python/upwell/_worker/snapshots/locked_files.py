@@ -25,7 +25,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
-from upwell._native import Noise, birth_ns, claim_file, has_only_changes_of, keep_claims
+from upwell._native import Noise, birth_ns, claim_file, has_only_changes_of, keep_claims, read_without_yielding
 from upwell._process import attached, process, thread
 from upwell._recording import recall, record, site_of, unrecorded
 from upwell._worker.inputs import disks, handles, maps, native_reads, outside, owned
@@ -151,11 +151,10 @@ def is_database(descriptor: int) -> bool:
 
 
 def locks_of(descriptor: int) -> list[Lock]:
-    with io.FileIO(f"/proc/self/fdinfo/{descriptor}") as about:
-        return [
-            Lock(kind, mode == b"WRITE", int(start), 0 if end == b"EOF" else int(end) + 1 - int(start))
-            for kind, mode, start, end in _LOCK.findall(about.readall())
-        ]
+    return [
+        Lock(kind, mode == b"WRITE", int(start), 0 if end == b"EOF" else int(end) + 1 - int(start))
+        for kind, mode, start, end in _LOCK.findall(read_without_yielding(f"/proc/self/fdinfo/{descriptor}"))
+    ]
 
 
 def _unrecorded_files() -> list[File]:

@@ -5,10 +5,9 @@ from __future__ import annotations
 import mmap
 import os
 import posix
-from pathlib import Path
 from typing import Any
 
-from upwell._native import disk_file, free_memory_bytes, release_memory
+from upwell._native import disk_file, free_memory_bytes, read_without_yielding, release_memory
 
 _COPIES = 3
 """The pages that change while it is written, the image itself, and that again in the node's store, or in its trial."""
@@ -17,12 +16,12 @@ _BOOKKEEPING_SHARE, _BUFFERS_BYTES = 1 / 16, 32 << 20
 
 
 def resident_bytes() -> int:
-    return int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+    return int(read_without_yielding("/proc/self/statm").split()[1]) * os.sysconf("SC_PAGE_SIZE")
 
 
 def own_bytes() -> int:
     """Without the pages of libraries, and of the stored values that it has ever read."""
-    _, resident, shared, *_ = map(int, Path("/proc/self/statm").read_text().split())
+    _, resident, shared, *_ = map(int, read_without_yielding("/proc/self/statm").split())
     return (resident - shared) * os.sysconf("SC_PAGE_SIZE")
 
 
