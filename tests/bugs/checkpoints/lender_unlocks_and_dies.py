@@ -14,7 +14,9 @@ class Lender(Table):
     def unlock(self):
         self.library.flock(self.file, fcntl.LOCK_UN)
         if self.library.symlink(b"%d" % os.getpid(), self.path + b".stalled") == 0:
-            self.library.sleep(60)
+            # A cut may find it here, and then it goes on from there.
+            while self.library.access(self.path + b".killed", os.F_OK):
+                self.library.usleep(200_000)
 
 
 def main():
@@ -25,6 +27,7 @@ def main():
     until(lambda: os.path.lexists(f"{path}.stalled"))
     add_row(path)
     os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
+    Path(f"{path}.killed").touch()
     return differs([answer(unlocked), path.read_text()], [None, "xy"])
 
 
