@@ -76,6 +76,8 @@ Of the 125 ms that such a first delta took in a profile, 93 were the pause, 15 t
 - **That a task which reads a clock afresh could fail when it differs.** The first release's have no cuts, and must go on after an upgrade.
 - **That every thread is a race.** JAX starts a timer and cancels it, and its programs became twice as slow. A library's timer now counts only once it fires, and tqdm's monitor never. Nor does the feeder of a `multiprocessing` queue: a test with a DataLoader took 54 s without it and 82 with, side by side, once.
 - **That a mapping which is left out merely fails.** uvloop crashed on its `io_uring` after each restore. The net now refuses to make one.
+- **That only the program gives its children odd descriptors.** A fork that has waited for one cut goes on during the next, and inherited what that had open in `/proc`. A test failed in 16 runs of 24.
+  To read those files under the interpreter's lock left 2 of 6. The fork now closes them, and 12 of 12 passed.
 - **That an async actor's noise was its own.** Once it had started a child, each wait of its loop was noise, for the loop's alarm.
 
 ## The guesses

@@ -30,7 +30,7 @@ from upwell._worker.checkpoints import own_files
 from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import locations, made, maps, outside
 from upwell._worker.leftovers import Forks
-from upwell._worker.snapshots import headers, memory, references, restoring, sealing, signals, substitutes
+from upwell._worker.snapshots import headers, memory, references, restoring, sealing, signals, strays, substitutes
 from upwell._worker.snapshots.held_files import HeldFiles
 from upwell._worker.snapshots.obstacles import Obstacles
 from upwell._worker.snapshots.servers import Servers
@@ -102,6 +102,7 @@ class Cuts:
         self._obstacles = Obstacles()
         self.is_refused = False
         """The last that was tried."""
+        strays.close_in_forks(self._lock, lambda: self._attachment)
         process.end_cuts = self.end_script
         maps.has_cuts = self.cover_outputs
 
