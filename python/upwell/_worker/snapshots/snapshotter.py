@@ -609,7 +609,8 @@ class Snapshotter:
             self.cuts.carry_on()
 
     def _decline(self, subject: str, run: Run | None, reason: Exception) -> None:
-        noise.trace(f"No snapshot: {reason}")
+        with unrecorded():
+            noise.trace(f"No snapshot: {reason}")
         self._pace.note_failure()
         Noise.forget_images()
         actor = process.actor
