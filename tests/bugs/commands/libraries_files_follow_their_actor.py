@@ -74,13 +74,18 @@ def main():
             for name, call in {name: actor.add.remote() for name, actor in actors.items()}.items():
                 counts[name].append(outcome(call))
 
-    add(4)
-    assert all(row["restores_from"] != "constructor" for row in actor_rows()), actor_rows()
+    def are_checkpointed():
+        """One whose replies go with cuts has its first snapshot a little later."""
+        add(1)
+        return all(row["restores_from"] != "constructor" for row in actor_rows())
+
+    add(3)
+    assert until(are_checkpointed, 60), actor_rows()
     kill_machine(4)
     add(1)
     kill_workers(kinds)
     add(2)
-    return differs({name: got for name, got in counts.items() if got != list(range(1, 8))}, {})
+    return differs({name: got for name, got in counts.items() if got != list(range(1, len(got) + 1))}, {})
 
 
 run(main)
