@@ -23,9 +23,13 @@ from upwell import get, remote
 
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
 DIARY = """
-import os, sys
-diary = []
+import ctypes, os, sys
+place = 0x2880_0000_0000  # Where Go may put its heap, and the engine keeps room for cuts.
+ctypes.CDLL(None).mmap(ctypes.c_void_p(place), 4096, 3, 0x32, -1, 0)
+diary, count = [], ctypes.c_int.from_address(place)
 for _ in sys.stdin:
+    assert count.value == len(diary)
+    count.value += 1
     diary.append(os.urandom(4).hex())
     os.write(1, " ".join(diary).encode())
 """

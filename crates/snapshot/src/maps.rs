@@ -85,8 +85,15 @@ pub fn parse(text: &[u8]) -> io::Result<Vec<Mapping>> {
             }
         }
     }
-    // The first is at the same place in every process, and cannot be touched.
-    mappings.retain(|mapping| mapping.name != b"[vsyscall]" && !arena::ADDRESSES.contains(&mapping.range.start));
+    // It is at the same place in every process, and cannot be touched.
+    mappings.retain(|mapping| mapping.name != b"[vsyscall]");
+    // A child may have memory of its own among the arena's addresses, since Go chooses a place for its heap at random.
+    let mut arena_end = arena::ADDRESSES.start;
+    mappings.retain(|mapping| {
+        let is_arenas = mapping.range.start == arena_end;
+        arena_end = if is_arenas { mapping.range.end } else { arena_end };
+        !is_arenas
+    });
     Ok(mappings)
 }
 
