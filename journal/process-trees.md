@@ -31,6 +31,7 @@ The worker itself keeps its real ID, as before. Its waits are replaced from the 
 - **That a delta needs what its image did.** They listed their files in other orders, so every delta was thrown away for a new image, and a call took 300 to 1,100 ms.
 - **That an unnamed socket has no address.** It was read as an empty abstract one, and the second child could not bind it.
 
+- **That only the engine maps anything among its arena's addresses.** Go puts its heap at random. wandb's service died of `SIGSEGV` after 3 of about 80 first restores, and the kernel's log showed each address there. Its check of `getppid` and its socket had been suspected first.
 - **That a child's clock could be left to jump.** On a machine that was started later its timers would stall for days. The translator now puts its monotonic clock ahead, and its deadlines back. Only then does a reading cost a system call.
 - **That a delta would do for a new fork.** It had all of its pages, 18 MB for a pool of two, where an image had 4. A fork now begins a new base.
 - **That only saving more could not make anything wrong.** See [K670](bugs/K670-children-had-no-checkpoint.md) for a child that ends after a savepoint. And a savepoint taken while wandb's service was starting led a replay,
