@@ -71,7 +71,8 @@ impl Gauge {
         blobs.shrink_by((all_bytes / KEPT_FREE_RATIO).saturating_sub(free_bytes));
         let largest_bytes = self.all_bytes / LARGEST_BUDGET_RATIO;
         let spare_bytes = (own_bytes + free_bytes).saturating_sub(largest_bytes);
-        budget.inspect(|budget| budget.set(spare_bytes.min(largest_bytes).max(smallest_bytes)));
+        // The last third is for the swap file's loaded pages.
+        budget.inspect(|budget| budget.set((spare_bytes.min(largest_bytes) / 3 * 2).max(smallest_bytes)));
 
         // A snapshot of the log makes all the tables again, and encodes them. Without one, only the largest may double.
         let heap_bytes = own_bytes + swapped_bytes;
