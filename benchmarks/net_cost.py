@@ -148,6 +148,7 @@ def main() -> None:
         if only == "without":
             os.environ["UPWELL_NET"] = "off"
         elif only == "traced":
+            os.environ["UPWELL_NET"] = "trace"
             refuse_dispatch()
         with upwell.init(num_cpus=1), tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
             return print(json.dumps([upwell.get(Timer.remote().step_us.remote(case, folder)) for case in CASES]))

@@ -1,7 +1,7 @@
 //! The *net*: it catches every system call of a worker, in every thread, and notes those that no replay would repeat.
 //!
 //! This is the kernel's *syscall user dispatch*: a call raises SIGSYS instead of being made. Unlike a seccomp filter it
-//! needs no privilege, and passes to no child. Where the kernel lacks it, the node does the same by [tracing](trace).
+//! needs no privilege, and passes to no child. Where the kernel lacks it, the node can do the same by [tracing](trace).
 //! A call is noted unless one of these holds:
 //!
 //! - The library that this crate is linked into made it. That is the engine, whose calls are not even caught.

@@ -50,8 +50,10 @@ fn means() -> Result<bool, &'static str> {
     *MEANS.get_or_init(|| match () {
         () if std::env::var_os("UPWELL_NET").is_some_and(|it| it == "off") => Err("UPWELL_NET is off"),
         () if stubs::dispatch_off() => Ok(false),
-        () if tracer::is_allowed() => Ok(true),
-        () => Err("the kernel refuses both syscall user dispatch, which Linux has had since 5.11, and ptrace"),
+        // That gives an old kernel the whole net. It is off since about one traced worker in 700 spins for ever, and is
+        // to be the default once that is mended: see journal/the-net.md.
+        () if std::env::var_os("UPWELL_NET").is_some_and(|it| it == "trace") && tracer::is_allowed() => Ok(true),
+        () => Err("the kernel refuses syscall user dispatch, which Linux has had since 5.11"),
     })
 }
 
