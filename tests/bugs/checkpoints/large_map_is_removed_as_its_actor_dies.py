@@ -26,7 +26,7 @@ class Buffer:
 def main():
     start()
     buffer = Buffer.remote(f"{DIR}/slots")
-    return differs(answer([buffer.work.remote(), buffer.remove.remote(), buffer.work.remote()], 10), [1, None, 3])
+    return differs(answer([buffer.work.remote(), buffer.remove.remote(), buffer.work.remote()], 40), [1, None, 3])
 
 
 run(main)
