@@ -26,7 +26,7 @@ Every figure is of one run, each on other machines. [The results](../docs/full-s
 | 16 | The engine's looks at `/proc` passed for native reads too, in one simulator of forty | Bytes are counted only where there is no net | Not measured on real machines |
 | 250 | [One section's constructor stood still](bugs/N970-constructor-stands-still.md), and the faults struck before the driver had begun | The timetable now begins once the job is launched. The cause is not known | |
 
-The end of the run, which nothing measures, took 76 s on 16 machines and 88 on 64. The driver allowed it 120, and now allows a job of several sections 240.
+The end of the run, which nothing measures, took 76 s on 16 machines and 88 on 64. The driver allows it 120, which may be too little on 250. We raised that to 240 and took it back, since it is the only bound on a job that stands still.
 
 ## The slow replays
 

@@ -16,7 +16,7 @@ from ..climb.host import Host
 from ..fleet.run import WARM_UP_S
 from ..machines.barrier import Barrier
 from ..training.collector import LAST_FETCH_TIMEOUT_S
-from ..training.driver import last_episodes_patience_s
+from ..training.section import PATIENCE_S
 from . import faults, network, vitals
 from .faults import Timetable, Victims
 
@@ -24,7 +24,7 @@ LAUNCH_S = 8
 """For a driver to reach every node."""
 LOOK_AHEAD_S = 3
 """Checkpoints are counted this long before the first fault."""
-OVERTIME_S = last_episodes_patience_s(sections=2) + 2 * LAST_FETCH_TIMEOUT_S + 60
+OVERTIME_S = PATIENCE_S + 2 * LAST_FETCH_TIMEOUT_S + 60
 """A driver is stopped this long after its timetable has ended. Its own waits leave it a minute to check its answers."""
 
 Report = Callable[[], dict | None]

@@ -25,11 +25,6 @@ BRANCH_POLL_PERIOD_S = 1.0
 STAGE_MARGIN_S = 1.0
 
 
-def last_episodes_patience_s(sections: int) -> float:
-    """On a large, crowded cluster the longest episodes alone take minutes."""
-    return PATIENCE_S * min(sections, 2)
-
-
 class Periodic:
     """Does a chore again and again, in a thread of its own so that a stalled chore stalls nothing else."""
 
@@ -224,7 +219,7 @@ class Driver:
 
     def _wind_down(self) -> None:
         stops = self._get([services.learner.stop.remote() for services in self._services])
-        self._follow("finishing the last episodes", last_episodes_patience_s(len(self._layouts)))
+        self._follow("finishing the last episodes", PATIENCE_S)
         for record, stop, unfinished in zip(self.records, stops, self._unfinished, strict=True):
             record.stop = stop
             record.failures += [f"a rollout of simulator {index} never ended" for index in sorted(unfinished)]
