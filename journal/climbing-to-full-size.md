@@ -40,3 +40,12 @@ The jam of connections did not return. But the leader had changed in the first s
 
 Starting the machines took four minutes, which is as long as a run. A node had about 480 connections at the end, against 123 on 64 machines before any fault, and the tunnels took over a core of each machine.
 Who opens them is not known. A node with a long queue widens its search for room to every district, which is the first suspect. `upwell list tasks` did not end within 15 s.
+
+## On one machine nothing changed
+
+`benchmarks.training --nodes 4 --seconds 20 --kill any` on 32 cores, three runs each in turn. The host was busy during the first two of each. The later commit also has the output gate, the write lease and cuts for threads. Every answer was right.
+
+| | Useful, % | p99 of actor calls, ms |
+|---|---|---|
+| `af1d8923` | 34.1, 38.6, 49.1 | 25.9, 19.8, 12.2 |
+| `ffe94e62` | 36.7, 36.6, 50.2 | 23.3, 22.2, 11.9 |
