@@ -163,7 +163,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F800](bugs/F800-native-update-is-made-twice.md): a model that native code updates gets a round twice.
 - [F801](bugs/F801-own-folder-prevents-snapshots.md): RocksDB on its machine's own disk keeps a job from snapshots.
 - [F941](bugs/F941-own-large-map.md): a plain actor adds twice to a large map that it has made.
-- [F942](bugs/F942-own-file-comes-back-empty.md): an async actor finds its own file empty. **Still open, in whole or in part.**
+- [F942](bugs/F942-own-file-comes-back-empty.md): an async actor finds its own file empty.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.

@@ -7,10 +7,13 @@ are objects in the store, which later checkpoints share. A restore makes again w
 from __future__ import annotations
 
 import contextlib
+import functools
 import os
+import posix
 import stat
 import time
 from collections.abc import Iterator
+from pathlib import PurePath
 from typing import TYPE_CHECKING, NamedTuple
 
 from upwell._native import ObjectRef, OwnFiles, adopt
@@ -238,6 +241,7 @@ class _Restore:
         """By the path that it had, where each is made again."""
         self._in_place: set[str] = set()
         self._newly_displaced: list[str] = []
+        self._hidden_in = functools.cache(_hidden_in)
         self.drafts: dict[str, str] = {}
         """A file is given its name only once it is whole, and only if that is still free."""
 
@@ -257,9 +261,18 @@ class _Restore:
             return is_absent and not disks.is_guarded and not segments.is_segment(path)
         if folder in self._made or disks.is_lost(path, disks.disk_among(self._saved.mounts, path)):
             return True
+        if self._was_set_aside(path, entry):
+            return True
         if entry.is_mapped:
             return is_absent or segments.is_segment(path)
         return is_absent and folder in self._saved.temporary and disks.is_emptied(folder, entry.born_ns)
+
+    def _was_set_aside(self, path: str, entry: FileEntry) -> bool:
+        """By a replay that had begun to make it again, and was given up for a cut in reserve."""
+        prefix = os.path.basename(owned.hidden_name(path, self._saved.job)) + "-"
+        folders = map(str, PurePath(path).parents)
+        places = (os.path.join(it, name) for it in folders for name in self._hidden_in(it) if name.startswith(prefix))
+        return any(found and found[:2] == (entry.inode, entry.born_ns) for found in map(_stamp_of, places))
 
     def _make(self, path: str, entry: FileEntry, found: _Stamp | None) -> None:
         is_folder = stat.S_ISDIR(entry.mode)
@@ -313,6 +326,12 @@ class _Restore:
         in_place = {path: self._saved.paths.get(path, False) for path in (*self._in_place, *made)}
         unique, appended = self._saved.unique, self._saved.appended
         return Outcome(made, displaced, self._newly_displaced, in_place, unique, appended, former, owned.starts_over)
+
+
+def _hidden_in(folder: str) -> list[str]:
+    with contextlib.suppress(OSError):
+        return list(filter(owned.is_hidden, posix.listdir(folder)))
+    return []
 
 
 def _stamp(entry: FileEntry) -> _Stamp:
