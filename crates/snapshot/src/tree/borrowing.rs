@@ -79,6 +79,8 @@ impl Borrowed {
 /// A fork has copies of what the engine had open at the time, and never uses them.
 fn is_engines(target: &str, options: &Options) -> bool {
     ["anon_inode:[userfaultfd]", "/proc/loadavg"].contains(&target)
+        || target.starts_with(&format!("/proc/{}/", std::process::id()))
+        || (target.starts_with("/proc/") && target.contains("/fdinfo/"))
         || (target.starts_with("/proc/")
             && target.contains("/task/")
             && ["/schedstat", "/io"].iter().any(|it| target.ends_with(it)))

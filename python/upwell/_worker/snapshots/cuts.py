@@ -451,7 +451,8 @@ def _kind_of(header: Header) -> tuple[str, bool]:
 def _retries_after(refusal: Exception) -> int:
     if isinstance(refusal, _LeftToHistory):
         return 0
-    if ChildChanges.has_any() and any(it in str(refusal) for it in (" open, which ", " on its way ")):
+    is_childs = any(it in str(refusal) for it in (" open, which ", " on its way ")) and " /proc/" not in str(refusal)
+    if is_childs and ChildChanges.has_any():
         return _RETRIES  # One that waits in a change keeps what it has.
     return _PASSING_RETRIES if getattr(refusal, "is_passing", False) else _RETRIES
 
