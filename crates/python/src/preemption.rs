@@ -92,7 +92,10 @@ fn spares(pid: &str) -> Option<bool> {
     let mut has_it = || Some(masks.next()?.parse::<u64>().ok()? & (1 << (libc::SIGTERM - 1)) != 0);
     let (ignores, handles) = (has_it()?, has_it()?);
     // One with a handler may have just answered the signal by exiting, with any status.
-    let ended = waitid(WaitId::Pid(Pid::from_raw(pid.parse().ok()?)?), PEEK).ok()?;
+    let ended = match waitid(WaitId::Pid(Pid::from_raw(pid.parse().ok()?)?), PEEK) {
+        Err(rustix::io::Errno::CHILD) => return Some(true), // It is the engine's, as an image's writer is.
+        ended => ended.ok()?,
+    };
     let is_old = ended.is_some() && has_long_ended(pid.parse().ok()?);
     let is_by_it = |end: WaitIdStatus| {
         end.terminating_signal() == Some(libc::SIGTERM) || end.exit_status() == Some(128 + libc::SIGTERM)
