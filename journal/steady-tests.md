@@ -24,3 +24,10 @@ be shown late, with the worker's next. The code allows it, but 2,000 tries aimed
 it read the PID as `support.py` was imported, which is an input to a worker.
 
 **Cost.** The tests of deployments now follow the wide queue, which adds two minutes, and that queue has 24 processes on 32 cores instead of 28.
+
+## The last whole run
+
+Two tests failed in it. A preempted worker killed itself if it also had a child of the engine's, which `waitid` does not show. That failed 4 runs of 24, and 0 of 30 once mended, on a quieter machine.
+
+`test_an_actors_children_come_back_as_they_were[Pool]` had the right answers, but its actor was replayed twice where an image was expected. That did not recur in 37 runs, and **its cause is not known**.
+Its look at `/proc` does make cuts fail, up to 13 times in a process, but sixteen times as much looking changed nothing.
