@@ -20,7 +20,7 @@ class Item:
 
 
 def time_saves_s(_instance, count):
-    from upwell._process import process
+    from upwell._core.process import process
 
     assert process.actor.save()
     return min(timeit.repeat(process.actor.save, number=count, repeat=ROUNDS)) / count

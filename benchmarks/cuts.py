@@ -23,7 +23,7 @@ import numpy
 
 import upwell
 from upwell import _native
-from upwell._worker.snapshots.headers import STORE_MAPPINGS, gauges
+from upwell._worker.checkpoint.image.headers import STORE_MAPPINGS, gauges
 
 WARM_CUTS, CUTS = 200, 600
 FIGURES = "size", "compared_pages", "changed_pages", "pause_s", "stopping_s", "survey_s", "pages_s"

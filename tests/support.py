@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import upwell
-from upwell._recording import excused
+from upwell._core.recording import excused
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 CPUS = 4

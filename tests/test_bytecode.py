@@ -4,7 +4,7 @@ import textwrap
 
 import pytest
 
-from upwell._worker.checkpoints import bytecode
+from upwell._worker.checkpoint.pickle import bytecode
 
 ASSIGNMENTS = {
     "import lib\nlib.x = value": "lib.x",

@@ -233,7 +233,7 @@ def test_an_error_in_the_workers_own_code_fails_the_call_and_does_not_hang_it():
     @remote
     class Saboteur:
         async def sabotage(self):
-            upwell._errors.payload_of = None
+            upwell._core.errors.payload_of = None
             raise ValueError
 
     with pytest.raises(ActorUnavailableError):

@@ -10,7 +10,7 @@ import psutil
 
 import upwell
 from support import on_node, run_script, until
-from upwell._bars import Bars
+from upwell._driver.bars import Bars
 from upwell.util import placement_group
 
 

@@ -131,7 +131,7 @@ def test_nor_is_any_call_of_one_that_has_opened_a_gpu_without_reserving_it():
         total = b""
 
         def step(self):
-            from upwell._worker import gpus
+            from upwell._worker.effects import gpus
 
             gpus._DEVICE_FILES, gpus.are_present = ("/dev/zero",), True  # It stands in for a GPU.
             with upwell.unrecorded():

@@ -9,7 +9,7 @@ import textwrap
 import pytest
 
 from support import is_running, run_upwell, until
-from upwell._script_output import Ending, Follower
+from upwell._commands.script_output import Ending, Follower
 
 
 def write(path, source):
@@ -342,7 +342,7 @@ def test_a_job_that_closes_all_descriptors_keeps_its_cluster(shared_cluster, tmp
 def test_a_snapshot_takes_none_of_a_jobs_low_descriptors(shared_cluster, tmp_path):
     source = """
         import ctypes, os
-        from upwell._process import process
+        from upwell._core.process import process
         libc, taken = ctypes.CDLL(None), set()
 
         class Counter:
@@ -367,7 +367,7 @@ def test_a_snapshot_takes_none_of_a_jobs_low_descriptors(shared_cluster, tmp_pat
 def test_what_a_jobs_thread_opens_during_an_attempt_at_a_snapshot_can_be_closed(shared_cluster, tmp_path):
     source = """
         import _thread, os, queue, threading, time
-        from upwell._process import process
+        from upwell._core.process import process
         asked, opened = threading.Event(), queue.SimpleQueue()
 
         class Meanwhile:

@@ -9,7 +9,7 @@ import pytest
 
 from support import echo, once_exists
 from upwell import ObjectRef, _native, batch, get, put, remote, wait
-from upwell._serialization import loads
+from upwell._core.serialization import loads
 from upwell.exceptions import GetTimeoutError, ObjectExpiredError
 
 pytestmark = pytest.mark.usefixtures("engine")

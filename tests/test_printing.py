@@ -1,6 +1,6 @@
 """What a driver is shown of its cluster's warnings."""
 
-from upwell._printing import Printer
+from upwell._driver.printing import Printer
 
 
 def test_warnings_that_differ_only_in_their_nodes_are_counted_and_others_are_all_shown(capsys):

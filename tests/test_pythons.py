@@ -10,7 +10,7 @@ import pytest
 
 import upwell
 from support import PATIENCE_S, run_upwell, script
-from upwell._serialization import dumps, loads, received
+from upwell._core.serialization import dumps, loads, received
 
 OURS = "{}.{}".format(*sys.version_info)
 

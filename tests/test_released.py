@@ -211,18 +211,16 @@ def test_the_first_release_refuses_an_upgraded_folder_by_name_and_leaves_it_as_i
 
 
 MOVES = {
-    "upwell._process": "upwell._core.context",
-    "upwell._interface": "upwell._core.methods",
-    "upwell._script_output": "upwell._core.ending",
-    "upwell._canonical.forms": "upwell._core.forms",
-    "upwell._worker.snapshots.writing": "upwell._worker.images",
+    "upwell._core.process": "upwell._core.context",
+    "upwell._remote.interface": "upwell._core.methods",
+    "upwell._commands.script_output": "upwell._core.ending",
+    "upwell._core.canonical.forms": "upwell._core.forms",
+    "upwell._worker.checkpoint.image.writing": "upwell._worker.images",
 }
 
 
 def rearrange(package):
     """Moves some modules, moves every line, and gives the library another build ID."""
-    (package / "_core").mkdir()
-    (package / "_core/__init__.py").touch()
     for old, new in MOVES.items():
         (package.parent / f"{old.replace('.', '/')}.py").rename(package.parent / f"{new.replace('.', '/')}.py")
     for file in package.rglob("*.py"):

@@ -19,7 +19,7 @@ from benchmarks.training.check import check
 from benchmarks.training.record import Window
 from benchmarks.training.section import reserved_cpus
 from benchmarks.training.trace import Kind, call_id
-from upwell._worker.snapshots.cuts import THREAD_NAME
+from upwell._worker.checkpoint.image.cuts import THREAD_NAME
 
 ROOT = Path(__file__).parent.parent
 # Longer than the job's own patience, so that a stuck run fails with the job's account of what it waited for.

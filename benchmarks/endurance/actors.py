@@ -5,7 +5,7 @@ import itertools
 import time
 
 import upwell
-from upwell import _process
+from upwell._core import process
 
 from ..training.work import spin
 from . import testbed
@@ -25,7 +25,7 @@ class Elder:
     def __init__(self, checkpoints: bool):
         self.world, self.digest, self.calls, self.first_here = bytearray(STATE_BYTES), 0, 0, 0
         self.obstacle = None if checkpoints else (_ for _ in ())  # A generator cannot be pickled.
-        _process.process.snapshot_hooks.append(self)
+        process.process.snapshot_hooks.append(self)
 
     def __setstate__(self, state: dict) -> None:
         vars(self).update(state, first_here=state["calls"])
@@ -127,7 +127,7 @@ class Timekeeper:
         self.world, self.checkpoints, self.paused_s = bytearray(STATE_BYTES), 0, 0.0
         self.first_s = self.last_s = None
         self.was_saved = False
-        _process.process.snapshot_hooks.append(self)
+        process.process.snapshot_hooks.append(self)
 
     def before_snapshot(self) -> list[int]:
         return []

@@ -15,7 +15,7 @@ from chaos import record
 from chaos.clients import shortcuts
 from chaos.clients.recorder import Recorder, describe
 from chaos.clients.workload import NAMESPACE, SHARED_LEDGERS, Workload, open_shared_ledger, read_history
-from upwell._process import attached
+from upwell._core.process import attached
 
 READER_THREADS = 8
 TICK_S = 0.2

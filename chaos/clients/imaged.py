@@ -12,7 +12,7 @@ import uuid
 import upwell
 from chaos.clients.ordinary import Sink, die_once
 from chaos.clients.programs import actor, task
-from upwell._process import process
+from upwell._core.process import process
 
 # A step is first looked at after a second, and an actor is first asked for a checkpoint after two and a half.
 WORK_S = 3.5

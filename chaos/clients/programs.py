@@ -11,7 +11,7 @@ import numpy as np
 
 import upwell
 from chaos import record
-from upwell._process import attached, process
+from upwell._core.process import attached, process
 
 # The faults kill workers as often as they like, which must not be taken for a bug in the code that they ran.
 task = upwell.remote(max_retries=-1)

@@ -16,18 +16,18 @@ from upwell import (
     runtime_env,
     util,
 )
-from upwell._cancel import cancel
-from upwell._cluster import available_resources, cluster_resources, nodes
+from upwell._core.cancel import cancel
+from upwell._core.cluster import available_resources, cluster_resources, nodes
+from upwell._core.generators import DynamicObjectRefGenerator, ObjectRefGenerator
+from upwell._core.ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID, WorkerID
+from upwell._core.objects import get, put, wait
+from upwell._core.recording import unrecorded
+from upwell._core.savepoint import savepoint
+from upwell._core.submission import batch
 from upwell._decorator import remote
-from upwell._driver import init, is_initialized, shutdown
-from upwell._generators import DynamicObjectRefGenerator, ObjectRefGenerator
-from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID, WorkerID
+from upwell._driver.connection import init, is_initialized, shutdown
+from upwell._driver.watching import export_spans, progress, timeline
 from upwell._native import ObjectRef
-from upwell._objects import get, put, wait
-from upwell._recording import unrecorded
-from upwell._savepoint import savepoint
-from upwell._submission import batch
-from upwell._watching import export_spans, progress, timeline
 from upwell.actor import get_actor, kill, method
 from upwell.runtime_context import get_gpu_ids, get_runtime_context
 

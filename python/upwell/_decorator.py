@@ -6,13 +6,13 @@ import functools
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar, overload
 
-from upwell._code import Code
-from upwell._options import ACTOR, TASK
+from upwell._core.code import Code
+from upwell._remote.option_parsing import ACTOR, TASK
 from upwell.actor import ActorClass, ActorHandle
 from upwell.remote_function import RemoteFunction
 
 if TYPE_CHECKING:
-    from upwell._generators import ObjectRefGenerator
+    from upwell._core.generators import ObjectRefGenerator
     from upwell._native import ObjectRef
     from upwell._typed import Class, Constructs, Decorator, Function, UnpackingDecorator
 

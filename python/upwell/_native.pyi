@@ -24,9 +24,9 @@ from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, o
 
 from typing_extensions import Buffer
 
-from upwell._ids import TaskID
-from upwell._labels import Constraint
-from upwell._placement import Wishes
+from upwell._core.ids import TaskID
+from upwell._core.node_labels import Constraint
+from upwell._remote.placement import Wishes
 
 _T_co = TypeVar("_T_co", covariant=True)
 

@@ -16,78 +16,87 @@ _STORED_IN = "upwell."
 
 PLACES = {
     "_as_ray.key_value": "upwell._as_ray.key_value",
-    "_canonical.forms": "upwell._canonical.forms",
-    "_canonical.tensors": "upwell._canonical.tensors",
-    "_code": "upwell._code",
-    "_errors": "upwell._errors",
-    "_extras": "upwell._extras",
-    "_generators": "upwell._generators",
-    "_ids": "upwell._ids",
-    "_interface": "upwell._interface",
-    "_jobs": "upwell._jobs",
-    "_likeness": "upwell._likeness",
-    "_method": "upwell._method",
-    "_objects": "upwell._objects",
-    "_process": "upwell._process",
-    "_recording": "upwell._recording",
-    "_script": "upwell._script",
-    "_script_output": "upwell._script_output",
-    "_signature": "upwell._signature",
-    "_weak": "upwell._weak",
-    "_worker.actors": "upwell._worker.actors",
-    "_worker.checkpoints.arrays": "upwell._worker.checkpoints.arrays",
-    "_worker.checkpoints.contents": "upwell._worker.checkpoints.contents",
-    "_worker.checkpoints.databases": "upwell._worker.checkpoints.databases",
-    "_worker.checkpoints.files": "upwell._worker.checkpoints.files",
-    "_worker.checkpoints.instances": "upwell._worker.checkpoints.instances",
-    "_worker.checkpoints.library_settings": "upwell._worker.checkpoints.library_settings",
-    "_worker.checkpoints.locks": "upwell._worker.checkpoints.locks",
-    "_worker.checkpoints.process_settings": "upwell._worker.checkpoints.process_settings",
-    "_worker.checkpoints.sentinels": "upwell._worker.checkpoints.sentinels",
-    "_worker.checkpoints.standard": "upwell._worker.checkpoints.standard",
-    "_worker.checkpoints.tensors": "upwell._worker.checkpoints.tensors",
-    "_worker.checkpoints.variables": "upwell._worker.checkpoints.variables",
-    "_worker.inputs.changes": "upwell._worker.inputs.changes",
-    "_worker.inputs.commands": "upwell._worker.inputs.commands",
-    "_worker.inputs.conversations": "upwell._worker.inputs.conversations",
-    "_worker.inputs.files": "upwell._worker.inputs.files",
-    "_worker.inputs.fresh_maps": "upwell._worker.inputs.fresh_maps",
-    "_worker.inputs.handles": "upwell._worker.inputs.handles",
-    "_worker.inputs.outside": "upwell._worker.inputs.outside",
-    "_worker.inputs.pools": "upwell._worker.inputs.pools",
-    "_worker.inputs.processes": "upwell._worker.inputs.processes",
-    "_worker.inputs.questions": "upwell._worker.inputs.questions",
-    "_worker.inputs.statements": "upwell._worker.inputs.statements",
-    "_worker.overlap.eventloop": "upwell._worker.overlap.eventloop",
-    "_worker.overlap.frames": "upwell._worker.overlap.frames",
-    "_worker.overlap.resting": "upwell._worker.overlap.resting",
-    "_worker.overlap.resting_tasks": "upwell._worker.overlap.resting_tasks",
-    "_worker.randomness": "upwell._worker.randomness",
-    "_worker.snapshots.machines": "upwell._worker.snapshots.machines",
-    "_worker.snapshots.marks": "upwell._worker.snapshots.marks",
-    "_worker.snapshots.restoring": "upwell._worker.snapshots.restoring",
-    "_worker.snapshots.substitutes": "upwell._worker.snapshots.substitutes",
-    "_worker.snapshots.writing": "upwell._worker.snapshots.writing",
+    "_canonical.forms": "upwell._core.canonical.forms",
+    "_canonical.tensors": "upwell._core.canonical.tensors",
+    "_code": "upwell._core.code",
+    "_errors": "upwell._core.errors",
+    "_extras": "upwell._remote.extras",
+    "_generators": "upwell._core.generators",
+    "_ids": "upwell._core.ids",
+    "_interface": "upwell._remote.interface",
+    "_jobs": "upwell._commands.jobs",
+    "_likeness": "upwell._core.likeness",
+    "_method": "upwell._remote.method",
+    "_objects": "upwell._core.objects",
+    "_process": "upwell._core.process",
+    "_recording": "upwell._core.recording",
+    "_script": "upwell._commands.script",
+    "_script_output": "upwell._commands.script_output",
+    "_signature": "upwell._remote.signature",
+    "_weak": "upwell._core.weak",
+    "_worker.actors": "upwell._worker.run.actors",
+    "_worker.checkpoints.arrays": "upwell._worker.checkpoint.pickle.arrays",
+    "_worker.checkpoints.contents": "upwell._worker.replay.contents",
+    "_worker.checkpoints.databases": "upwell._worker.checkpoint.pickle.databases",
+    "_worker.checkpoints.files": "upwell._worker.checkpoint.pickle.files",
+    "_worker.checkpoints.instances": "upwell._worker.checkpoint.pickle.instances",
+    "_worker.checkpoints.library_settings": "upwell._worker.checkpoint.pickle.library_settings",
+    "_worker.checkpoints.locks": "upwell._worker.checkpoint.pickle.locks",
+    "_worker.checkpoints.process_settings": "upwell._worker.checkpoint.pickle.process_settings",
+    "_worker.checkpoints.sentinels": "upwell._worker.checkpoint.pickle.sentinels",
+    "_worker.checkpoints.standard": "upwell._worker.checkpoint.pickle.standard",
+    "_worker.checkpoints.tensors": "upwell._worker.checkpoint.pickle.tensors",
+    "_worker.checkpoints.variables": "upwell._worker.checkpoint.pickle.variables",
+    "_worker.inputs.changes": "upwell._worker.effects.files.changes",
+    "_worker.inputs.commands": "upwell._worker.effects.processes.commands",
+    "_worker.inputs.conversations": "upwell._worker.effects.network.conversations",
+    "_worker.inputs.files": "upwell._worker.effects.files.opening",
+    "_worker.inputs.fresh_maps": "upwell._worker.effects.files.fresh_maps",
+    "_worker.inputs.handles": "upwell._worker.effects.files.handles",
+    "_worker.inputs.outside": "upwell._worker.replay.outside",
+    "_worker.inputs.pools": "upwell._worker.effects.processes.pools",
+    "_worker.inputs.processes": "upwell._worker.effects.processes.forks",
+    "_worker.inputs.questions": "upwell._worker.effects.files.questions",
+    "_worker.inputs.statements": "upwell._worker.effects.sqlite.statements",
+    "_worker.overlap.eventloop": "upwell._worker.concurrency.eventloop",
+    "_worker.overlap.frames": "upwell._worker.concurrency.frames",
+    "_worker.overlap.resting": "upwell._worker.checkpoint.pickle.resting",
+    "_worker.overlap.resting_tasks": "upwell._worker.checkpoint.pickle.resting_tasks",
+    "_worker.randomness": "upwell._worker.effects.randomness",
+    "_worker.snapshots.machines": "upwell._worker.checkpoint.image.machines",
+    "_worker.snapshots.marks": "upwell._worker.checkpoint.image.marks",
+    "_worker.snapshots.restoring": "upwell._worker.checkpoint.image.restoring",
+    "_worker.snapshots.substitutes": "upwell._worker.checkpoint.image.substitutes",
+    "_worker.snapshots.writing": "upwell._worker.checkpoint.image.writing",
 }
 """Each stored name, which never changes, and where that module is now. Only modules that pickles name need be here."""
 
 _MOVED = {_STORED_IN + stored: place for stored, place in PLACES.items() if _STORED_IN + stored != place}
+_STORED_AS = {place: stored for stored, place in _MOVED.items()}
+_FORWARDED = {stored.rsplit(".", up)[0] for stored in _MOVED for up in range(stored.count("."))}
+"""The stored names of the modules that have moved, and the packages that those were in."""
 
 
 class _Finder:
     def find_spec(self, name: str, path: Sequence[str] | None, target: object = None) -> ModuleSpec | None:
-        is_place, is_stored = name in _MOVED.values(), any(f"{it}.".startswith(f"{name}.") for it in _MOVED)
-        spec = PathFinder.find_spec(name, path) if is_place or is_stored else None
+        if name not in _STORED_AS and name not in _FORWARDED:
+            return None
+        spec = None if name in _MOVED else PathFinder.find_spec(name, path)
         if spec and spec.origin:
-            spec.loader = _Moved(name, spec.origin) if is_place else spec.loader
+            if name in _STORED_AS:
+                spec.loader = _Moved(name, spec.origin, spec.loader)
             return spec
-        return ModuleSpec(name, _Forwarder(), is_package=True) if is_stored else None  # type: ignore[arg-type]
+        return ModuleSpec(name, _Forwarder(), is_package=True) if name in _FORWARDED else None  # type: ignore[arg-type]
 
 
 class _Moved(SourceFileLoader):
+    def __init__(self, name: str, path: str, found_by: Any) -> None:
+        super().__init__(name, path)
+        self._found_by = found_by
+
     def exec_module(self, module: ModuleType) -> None:
-        super().exec_module(module)
-        stored = next(name for name, place in _MOVED.items() if place == module.__name__)
+        self._found_by.exec_module(module)  # It may have the source in memory: see `_worker/own_source.py`.
+        stored = _STORED_AS[module.__name__]
         _relabel(module, module.__name__, stored)
         importlib.import_module(stored)  # cloudpickle copies whatever is not in a module that is loaded.
 

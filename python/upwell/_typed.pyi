@@ -9,7 +9,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeAlias, Ty
 
 from typing_extensions import Self
 
-from upwell._generators import ObjectRefGenerator
+from upwell._core.generators import ObjectRefGenerator
 from upwell._native import ObjectRef
 from upwell.actor import ActorClass, ActorHandle, ActorMethod
 from upwell.remote_function import RemoteFunction

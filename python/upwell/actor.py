@@ -19,18 +19,19 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
-from upwell import _environments, _extras, _names, _options, _placement
 from upwell._as_ray import has_own_recovery, is_library_calling
-from upwell._code import Code
-from upwell._ids import ActorID
-from upwell._interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interface, decode
-from upwell._method import ActorMethod as ActorMethod
-from upwell._method import LimitedMethod, PendingCalls
+from upwell._core import environments, names
+from upwell._core.code import Code
+from upwell._core.ids import ActorID
+from upwell._core.process import Engine, attached, process, thread
+from upwell._core.sources.storing import attached_for_new_job
+from upwell._core.submission import Remote, pack
+from upwell._core.weak import WeakRef, strong
 from upwell._native import ObjectRef
-from upwell._process import Engine, attached, process, thread
-from upwell._sources.storing import attached_for_new_job
-from upwell._submission import Remote, pack
-from upwell._weak import WeakRef, strong
+from upwell._remote import extras, option_parsing, placement
+from upwell._remote.interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interface, decode
+from upwell._remote.method import ActorMethod as ActorMethod
+from upwell._remote.method import LimitedMethod, PendingCalls
 from upwell.exceptions import ActorAlreadyExistsError
 
 if TYPE_CHECKING:
@@ -57,7 +58,7 @@ class ActorClassInheritanceException(TypeError):
 class ActorClass(Remote, Generic[_Instance]):
     """What `@remote` makes of a class."""
 
-    def __init__(self, code: Code, options: _options.Options, interface: bytes | None = None) -> None:
+    def __init__(self, code: Code, options: option_parsing.Options, interface: bytes | None = None) -> None:
         cls = code.target
         if hasattr(cls, "__upwell_save__") != hasattr(cls, "__upwell_restore__"):
             raise TypeError(f"{cls.__name__} must define both __upwell_save__ and __upwell_restore__, or neither.")
@@ -89,7 +90,7 @@ class ActorClass(Remote, Generic[_Instance]):
 
     def options(self, **options: Any) -> ActorClass:
         """The same class with some of the options of `@remote` changed."""
-        return ActorClass(self._code, _options.ACTOR.merge(self._options, options), self._interface)
+        return ActorClass(self._code, option_parsing.ACTOR.merge(self._options, options), self._interface)
 
     def _create(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> ActorHandle:
         attachment, options = attached_for_new_job(), self._options
@@ -99,12 +100,12 @@ class ActorClass(Remote, Generic[_Instance]):
         if is_detached and attachment.program.mark:
             attachment = attachment._replace(program=attachment.program.changed(mark=0))
         name, deterministic = options.get("name"), options.get("deterministic", False)
-        concurrency = _extras.concurrency_of(options, decode(self._interface).is_async)
-        placed = _placement.place_actor(self.__name__, options, attachment)
+        concurrency = extras.concurrency_of(options, decode(self._interface).is_async)
+        placed = placement.place_actor(self.__name__, options, attachment)
         interface = decode(self._interface).encode_for(options, concurrency, bool(name or placed.resources))
         listing = pickle.dumps((interface, deterministic, is_detached))
         if _actor_launch_hook:
-            _placement.tell_launch_hook(_actor_launch_hook, self._code.target, placed)
+            placement.tell_launch_hook(_actor_launch_hook, self._code.target, placed)
         on_divergence = options.get("on_divergence", attachment.program.on_divergence)
         recipe = process.engine.Recipe.actor(
             self.__name__,
@@ -112,21 +113,21 @@ class ActorClass(Remote, Generic[_Instance]):
             self._code.fingerprint_in(placed.attachment),
             placed.resources,
             placed.wishes,
-            _environments.tenant_of(placed.attachment.program),
-            _extras.crashes_in_a_row(options),
+            environments.tenant_of(placed.attachment.program),
+            extras.crashes_in_a_row(options),
             on_divergence,
             deterministic,
-            (_names.key(_names.ACTOR, name, options.get("namespace")), listing) if name else None,
+            (names.key(names.ACTOR, name, options.get("namespace")), listing) if name else None,
             is_detached,
         )
-        recipe = _extras.for_actor(recipe, options, self._code.target, concurrency)
+        recipe = extras.for_actor(recipe, options, self._code.target, concurrency)
         checkpoint = options.get("checkpoint") or "auto"
         settings = ActorSettings(interface, deterministic, name, checkpoint, concurrency, "max_restarts" in options)
         settings = settings._replace(
-            keeps_no_history=_extras.keeps_no_history(options), must_be_exact=on_divergence == "fail"
+            keeps_no_history=extras.keeps_no_history(options), must_be_exact=on_divergence == "fail"
         )
         actor, claim = attachment.session.submit(recipe, *pack(self.__name__, (settings, *args), kwargs))
-        if claim is not None and not _names.is_won(claim):
+        if claim is not None and not names.is_won(claim):
             raise ActorAlreadyExistsError(
                 f"The name {name} (namespace={options.get('namespace')}) is already taken. "
                 "Use another, or get the existing actor with get_actor(). If the program that made it has died with "
@@ -148,7 +149,7 @@ class ActorClass(Remote, Generic[_Instance]):
         return types.SimpleNamespace(modified_class=self._code.target, class_name=self.__name__)
 
     @property
-    def _default_options(self) -> _options.Options:
+    def _default_options(self) -> option_parsing.Options:
         return dict(self._options)
 
     def __getattr__(self, name: str) -> Any:
@@ -243,12 +244,12 @@ def method(*functions: Any, **options: Any) -> Any:
     """Sets a method's options in its class: `@method(num_returns=2)`. They are those of `ActorMethod.options`."""
     if len(functions) > 1 or (functions and (options or not callable(functions[0]))):
         raise AssertionError("The @method decorator must be applied to a method, or be given only keyword arguments.")
-    if unknown := options.keys() - _options.METHOD.checks.keys():
+    if unknown := options.keys() - option_parsing.METHOD.checks.keys():
         raise AssertionError(
             f"Unexpected keyword argument to @method: {unknown.pop()!r}. "
-            f"The supported keyword arguments are {sorted(_options.METHOD.checks)}."
+            f"The supported keyword arguments are {sorted(option_parsing.METHOD.checks)}."
         )
-    checked = _extras.portable(_options.METHOD.merge({}, options))
+    checked = extras.portable(option_parsing.METHOD.merge({}, options))
 
     def annotate(function: _Function) -> _Function:
         setattr(getattr(function, "__func__", function), METHOD_OPTIONS, checked)
@@ -264,7 +265,7 @@ def get_actor(name: str, namespace: str | None = None) -> ActorHandle:
     """
     if not name:
         raise ValueError("Please supply a non-empty value to get_actor.")
-    _options.ACTOR.merge({}, {"name": name, "namespace": namespace})
+    option_parsing.ACTOR.merge({}, {"name": name, "namespace": namespace})
     if found := _look_up(name, namespace):
         return found
     raise ValueError(
@@ -303,7 +304,7 @@ def exit_actor() -> NoReturn:
 
 
 def _look_up(name: str, namespace: str | None, will_claim: bool = False) -> ActorHandle | None:
-    found = _names.look_up(_names.key(_names.ACTOR, name, namespace))
+    found = names.look_up(names.key(names.ACTOR, name, namespace))
     if not found:
         return None
     actor, (interface, deterministic, is_detached) = found

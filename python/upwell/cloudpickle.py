@@ -9,7 +9,7 @@ from typing import IO, Any
 import cloudpickle
 from cloudpickle import list_registry_pickle_by_value, register_pickle_by_value, unregister_pickle_by_value
 
-from upwell._serialization import custom_reducers
+from upwell._core.serialization import custom_reducers
 
 __all__ = [
     "DEFAULT_PROTOCOL",

@@ -16,8 +16,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-from upwell import _driver, _launch
-from upwell._embedded import Size
+from upwell import _launch
+from upwell._driver import connection
+from upwell._driver.embedded import Size
 
 T = TypeVar("T")
 
@@ -92,7 +93,7 @@ class Cluster:
     def connect(self, namespace: str | None = None) -> None:
         if self.address is None:
             raise RuntimeError("Cannot connect to uninitialized cluster.")
-        _driver.init(self.address, namespace=namespace, ignore_reinit_error=True)
+        connection.init(self.address, namespace=namespace, ignore_reinit_error=True)
         self.connected = True
 
     def add_node(self, wait: bool = True, **node_args: Any) -> Node:
@@ -128,8 +129,8 @@ class Cluster:
 
     def shutdown(self) -> None:
         """Also disconnects this process, if it is a driver of this cluster."""
-        if self.address and _driver.is_initialized() and _driver.current_address() == self.address:
-            _driver.shutdown()
+        if self.address and connection.is_initialized() and connection.current_address() == self.address:
+            connection.shutdown()
         self._cleanup.close()
         self.head_node, self.worker_nodes, self._storage_nodes = None, set(), []
         self.address, self.connected = None, False
@@ -147,8 +148,8 @@ class Cluster:
         found = _until(lambda: re.search(r"Address: (\S+).*the secret (.+?) to it", self._log_of(head), re.S))
         self.address = address = found[1]
         self._cleanup.callback(Path(found[2]).unlink, missing_ok=True)
-        _driver.started_here.append(address)
-        self._cleanup.callback(_driver.started_here.remove, address)
+        connection.started_here.append(address)
+        self._cleanup.callback(connection.started_here.remove, address)
         small, flags = Size(object_store_memory=_DEFAULT_SIZE.object_store_memory), [*self._joining(), "--storage-only"]
         self._storage_nodes = [self._start(small, flags, {}) for _ in range(_STORAGE_NODES)]
         self.wait_for_nodes()

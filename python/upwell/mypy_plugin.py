@@ -61,7 +61,7 @@ class _Actors(Plugin):
         if isinstance(result, Instance) and result.type.fullname == "typing.Coroutine":
             return self._ref_to(result.args[-1])
         if isinstance(result, Instance) and result.type.fullname in _STREAMS:
-            return self._instance("upwell._generators.ObjectRefGenerator", result.args[0])
+            return self._instance("upwell._core.generators.ObjectRefGenerator", result.args[0])
         # That is also what `@method(num_returns=...)` leaves, which may stand for several refs.
         return result if isinstance(result, AnyType) else self._instance("upwell._native.ObjectRef", result)
 

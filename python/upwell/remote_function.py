@@ -5,13 +5,14 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
-from upwell import _environments, _extras, _options, _placement
-from upwell._code import Code, name_of
+from upwell._core import environments
+from upwell._core.code import Code, name_of
+from upwell._core.process import Attachment, process
+from upwell._core.sources.storing import attached_for_new_job
+from upwell._core.submission import Remote, has_handles, needs_handles, pack, subject_of, submit_many
 from upwell._native import Recipe
-from upwell._process import Attachment, process
-from upwell._signature import Signature, parameters_of
-from upwell._sources.storing import attached_for_new_job
-from upwell._submission import Remote, has_handles, needs_handles, pack, subject_of, submit_many
+from upwell._remote import extras, option_parsing, placement
+from upwell._remote.signature import Signature, parameters_of
 
 _task_launch_hook: Callable[..., None] | None = None
 
@@ -22,13 +23,13 @@ class RemoteFunction(Remote):
     # The recipe, with the token of the program that it was made for.
     _prepared: tuple[str, Recipe] | None = None
 
-    def __init__(self, code: Code, options: _options.Options, signature: Signature | None = None) -> None:
+    def __init__(self, code: Code, options: option_parsing.Options, signature: Signature | None = None) -> None:
         function = code.target
         self.__name__ = name_of(function)
         self.__doc__ = function.__doc__
-        if signature is None and _extras.is_async(function):
+        if signature is None and extras.is_async(function):
             raise ValueError(f"'async def' should not be used for remote tasks: call asyncio.run() in {self.__name__}.")
-        self._returns = _extras.returns_of(options, _extras.is_generator(function))
+        self._returns = extras.returns_of(options, extras.is_generator(function))
         self._code = code
         self._options = options
         self._signature = signature or Signature(self.__name__, parameters_of(function))
@@ -57,7 +58,7 @@ class RemoteFunction(Remote):
 
     def options(self, **options: Any) -> RemoteFunction:
         """The same function with some of the options of `@remote` changed."""
-        return RemoteFunction(self._code, _options.TASK.merge(self._options, options), self._signature)
+        return RemoteFunction(self._code, option_parsing.TASK.merge(self._options, options), self._signature)
 
     @property
     def _function(self) -> Any:
@@ -69,27 +70,27 @@ class RemoteFunction(Remote):
         return f"{getattr(self._function, '__module__', '')}.{self.__name__}"
 
     @property
-    def _default_options(self) -> _options.Options:
+    def _default_options(self) -> option_parsing.Options:
         return dict(self._options)
 
     def _recipe(self, attachment: Attachment) -> Recipe:
         options = self._options
-        placed = _placement.place_task(self.__name__, options, attachment)
+        placed = placement.place_task(self.__name__, options, attachment)
         if _task_launch_hook:
-            _placement.tell_launch_hook(_task_launch_hook, self._code.target, placed)
+            placement.tell_launch_hook(_task_launch_hook, self._code.target, placed)
         recipe = process.engine.Recipe.task(
             options.get("name") or self.__name__,
             self._code.ref(placed.attachment),
             self._code.fingerprint_in(placed.attachment),
             placed.resources,
             placed.wishes,
-            _environments.tenant_of(placed.attachment.program),
-            options.get("max_retries", _options.DEFAULT_RETRIES),
+            environments.tenant_of(placed.attachment.program),
+            options.get("max_retries", option_parsing.DEFAULT_RETRIES),
             options.get("on_divergence", attachment.program.on_divergence),
             options.get("deterministic", False),
             self._returns,
         )
-        return _extras.for_task(recipe, options, _extras.is_generator(self._code.target))
+        return extras.for_task(recipe, options, extras.is_generator(self._code.target))
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
         name = self.__name__

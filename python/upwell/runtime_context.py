@@ -6,17 +6,18 @@ import importlib
 import sys
 from typing import TYPE_CHECKING, Any
 
-from upwell import _cluster, _driver
-from upwell._code import name_of
-from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
+from upwell._core import cluster
+from upwell._core.code import name_of
+from upwell._core.ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
+from upwell._core.process import attached, process, thread
+from upwell._core.recording import locate, replayed, site_of
+from upwell._driver import connection
 from upwell._native import Noise, Recorder, Run, adopt
-from upwell._process import attached, process, thread
-from upwell._recording import locate, replayed, site_of
 from upwell.actor import ActorHandle
 from upwell.runtime_env import RuntimeEnv
 
 if TYPE_CHECKING:
-    from upwell._worker.actors import HostedActor
+    from upwell._worker.run.actors import HostedActor
 
 _OTHER_ACCELERATORS = "FURIOSA", "HPU", "MBLT", "MLU", "NPU", "TPU", "TTNPU", "neuron_cores"
 _IS_CANCELLED = site_of("is_canceled")
@@ -61,7 +62,7 @@ class RuntimeContext:
         return Recorder.decide(_IS_CANCELLED, process.engine.Performer(attached().session).is_cancelled())
 
     def get_node_labels(self) -> dict[str, str]:
-        return replayed(site_of("node labels"), lambda: dict(_cluster.this_node()["Labels"]))
+        return replayed(site_of("node labels"), lambda: dict(cluster.this_node()["Labels"]))
 
     def get_placement_group_id(self) -> str | None:
         group = attached().program.group
@@ -109,7 +110,7 @@ class RuntimeContext:
         """An address that `init()` takes. An old one would not do, so a call that asks is not replayed."""
         if process.actor and not process.is_script and Recorder.is_recording():
             Noise.note()
-        return _driver.current_address()
+        return connection.current_address()
 
     @property
     def should_capture_child_tasks_in_placement_group(self) -> bool:

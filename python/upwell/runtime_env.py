@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 from typing import Any
 
-from upwell import _environments
+from upwell._core import environments
 
 
 class RuntimeEnvConfig(dict[str, Any]):
@@ -17,7 +17,7 @@ class RuntimeEnv(dict[str, Any]):
 
     def __init__(self, **fields: Any) -> None:
         super().__init__({key: value for key, value in fields.items() if value is not None})
-        _environments.check("runtime_env", self)
+        environments.check("runtime_env", self)
 
     def env_vars(self) -> dict[str, str]:
         return dict(self.get("env_vars", {}))

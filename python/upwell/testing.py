@@ -6,16 +6,16 @@ import os
 from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING, Any
 
-from upwell import _errors
-from upwell._code import Code, Parcel
+from upwell._core import errors
+from upwell._core.code import Code, Parcel
+from upwell._core.likeness import Likeness, describe, differing_paths, likenesses
+from upwell._core.objects import get
+from upwell._core.process import attached
+from upwell._core.serialization import received
 from upwell._decorator import remote
-from upwell._likeness import Likeness, describe, differing_paths, likenesses
 from upwell._native import Recorder, Tape
-from upwell._objects import get
-from upwell._process import attached
-from upwell._serialization import received
-from upwell._worker import checkpoints, randomness
-from upwell._worker.checkpoints import origins
+from upwell._worker.checkpoint.pickle import actor_state, origins
+from upwell._worker.effects import randomness
 
 if TYPE_CHECKING:
     from upwell._native import ObjectRef
@@ -107,20 +107,20 @@ class _Probe:
         return seen, saved, [tape.take() for tape in tapes]
 
     def replay(self, checkpoint: Any, done: int, tapes: list[bytes]) -> list[dict[str, Likeness]]:
-        self._instance = checkpoints.revive(self._load(), self._checkpointer.load(checkpoint))
+        self._instance = actor_state.revive(self._load(), self._checkpointer.load(checkpoint))
         rest = zip(tapes[done:], self._script[done:], strict=True)
         return [self._look(None), *(self._call(Tape(tape), *call) for tape, call in rest)]
 
     def _load(self) -> Any:
         used_modules = frozenset(origins.later_modules())
         cls, definitions = Parcel.of(*attached().session.get(self._code, None)).unpack()
-        self._checkpointer = checkpoints.Checkpointer(cls, self._code[0], definitions, used_modules)
+        self._checkpointer = actor_state.Checkpointer(cls, self._code[0], definitions, used_modules)
         self._checkpointer.begin(uses_pickles=True)
         return cls
 
     def _checkpoint(self) -> Any:
         try:
-            return received(self._checkpointer.save(checkpoints.state_of(self._instance)))
+            return received(self._checkpointer.save(actor_state.state_of(self._instance)))
         except Exception as error:
             return str(error)
 
@@ -130,7 +130,7 @@ class _Probe:
         try:
             return self._look(method(*args))
         except Exception as error:
-            return self._look(f"a raised {type(_errors.root_cause(error)).__name__}")
+            return self._look(f"a raised {type(errors.root_cause(error)).__name__}")
         finally:
             Recorder.mount(None)
 

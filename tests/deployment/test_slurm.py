@@ -14,7 +14,7 @@ from chaos.testbed.network import SUBNET
 from chaos.testbed.sandbox import sh
 from documents import commands
 from support import PATIENCE_S, until
-from upwell._slurm.allocation import has_ended
+from upwell._commands.slurm.allocation import has_ended
 
 FOLDER = Path("/run/slurm-test")
 UPWELL = Path(sys.executable).with_name("upwell")

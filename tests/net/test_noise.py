@@ -71,7 +71,7 @@ class Stepper:
         return Noise.cause()
 
     def has_cuts(self):
-        from upwell._process import process
+        from upwell._core.process import process
 
         return bool(process.actor._stage.snapshots.cuts.ident)
 

@@ -37,10 +37,10 @@ def patched_in_python():
     """It makes a template of this process."""
     import upwell
     from upwell._worker import __main__ as template
-    from upwell._worker import imports
+    from upwell._worker.patching import import_hooks
 
     template.preload()
-    for name in sorted(imports._pending):
+    for name in sorted(import_hooks._pending):
         with contextlib.suppress(ImportError):
             importlib.import_module(name)
     names = {}

@@ -4,7 +4,7 @@ import contextlib
 import os
 
 from support import until
-from upwell._recording import _Unrecorded
+from upwell._core.recording import _Unrecorded
 
 
 def pause_once(folder):

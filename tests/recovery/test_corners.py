@@ -12,7 +12,7 @@ import pytest
 
 import upwell
 from support import PATIENCE_S, attempt
-from upwell._worker.inputs import disks, queues
+from upwell._worker.replay import disks, queues
 
 from .test_inputs import run_through_a_death
 from .test_snapshots import OFTEN, await_origin

@@ -13,7 +13,7 @@ import pytest
 import upwell
 from support import Counter, crash, here, kill_process_of, on_node, unreplayable, until
 from upwell import get, remote
-from upwell._worker.snapshots.cuts import THREAD_NAME
+from upwell._worker.checkpoint.image.cuts import THREAD_NAME
 from upwell.exceptions import RayError
 
 REPLIES = 40

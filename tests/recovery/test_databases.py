@@ -132,7 +132,7 @@ def test_a_call_that_was_cut_short_inserts_once(testbed, folder):
 def test_a_death_in_the_act_of_committing_inserts_once(testbed, folder, is_committed):
     @upwell.remote
     def insert():
-        from upwell._worker.inputs.statements import Session
+        from upwell._worker.effects.sqlite.statements import Session
 
         def dying(self, connection, statement, real=Session._execute):
             is_last = statement.method == "commit" and not (folder / "pid").is_symlink()

@@ -164,7 +164,7 @@ def test_a_replay_on_a_gpu_is_named_even_if_no_reply_differs(idle_testbed, opens
             self.never_saved = (_ for _ in ())
 
         def step(self):
-            from upwell._worker import gpus
+            from upwell._worker.effects import gpus
 
             gpus._DEVICE_FILES = ("/dev/zero",)  # It stands in for a GPU.
             if opens_device:

@@ -14,9 +14,9 @@ import torch
 
 import upwell
 from support import attempt, crash
+from upwell._core.process import process
+from upwell._core.serialization import dumps, loads, received
 from upwell._native import digest
-from upwell._process import process
-from upwell._serialization import dumps, loads, received
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ import pytest
 
 import upwell
 from support import Counter, crash, kill_process_of, once_exists, until
-from upwell import _recording
+from upwell._core import recording
 
 LIBRARY = """
 import ctypes, os, queue, threading
@@ -113,7 +113,7 @@ def test_a_restored_process_does_not_draw_the_keys_of_a_lost_attempt(idle_testbe
             return ssl.RAND_bytes(16)
 
         def sign(self, path):
-            with _recording._Unrecorded():  # As for a handshake, which nothing saves.
+            with recording._Unrecorded():  # As for a handshake, which nothing saves.
                 key = ssl.RAND_bytes(16)
                 if not path.exists():
                     path.write_bytes(key)

@@ -1179,7 +1179,7 @@ def test_a_replay_runs_the_code_that_a_file_had_then(testbed, folder):
 def test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many(testbed, folder):
     @upwell.remote
     def is_next_on_tape(count):
-        from upwell._worker.inputs import outside
+        from upwell._worker.replay import outside
 
         for _ in range(count):
             (folder / "small").read_bytes()
@@ -1192,7 +1192,7 @@ def test_the_small_files_that_a_task_reads_go_to_the_store_once_they_are_many(te
 def test_a_task_that_can_have_no_savepoint_keeps_only_so_much_of_a_file_that_it_streams(testbed, folder):
     @upwell.remote(max_calls=1)
     def count_kept_megabytes(sink):
-        from upwell._worker.inputs import outside
+        from upwell._worker.replay import outside
 
         sizes, keep = [], outside.keep
         outside.keep = lambda content, **options: sizes.append(len(content)) or keep(content, **options)

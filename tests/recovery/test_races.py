@@ -17,7 +17,7 @@ import upwell
 from recovery.pauses import kill_paused, pause_once
 from support import here, kill_process_of, on_node, unreplayable, until
 from upwell import get, remote
-from upwell._recording import _Unrecorded
+from upwell._core.recording import _Unrecorded
 from upwell.exceptions import NondeterminismError
 
 PARTS = 6
@@ -176,10 +176,10 @@ def test_a_task_whose_threads_only_wait_for_refs_has_no_cuts_and_fails_if_it_dif
 def test_a_pool_that_an_earlier_task_has_left_counts_only_if_it_is_used(own_cluster):
     @remote
     def count_cuts(race):
-        before = upwell._process.process.cuts_tried
+        before = upwell._core.process.process.cuts_tried
         race([])
         get(remote(num_cpus=0)(lambda: None).remote())
-        return hasattr(sys, "lasting_pool"), upwell._process.process.cuts_tried > before
+        return hasattr(sys, "lasting_pool"), upwell._core.process.process.cuts_tried > before
 
     own_cluster.up(3, 1)
     upwell.init(own_cluster.address)

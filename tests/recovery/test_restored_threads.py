@@ -56,7 +56,7 @@ class Host:
     def __init__(self, folder, has_native_thread):
         import sys
 
-        from upwell._process import process
+        from upwell._core.process import process
 
         sys.path.append(str(folder))
         import ticking

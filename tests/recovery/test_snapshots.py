@@ -25,8 +25,8 @@ import pytest
 import upwell
 from recovery.testbed import all_warnings
 from support import on_node, run_upwell, until
-from upwell._worker.inputs import made
-from upwell._worker.snapshots import writing
+from upwell._worker.checkpoint.image import writing
+from upwell._worker.replay import made
 
 OFTEN = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.2"}}
 NOT_YET = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "1000"}}

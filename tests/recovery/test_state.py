@@ -28,7 +28,7 @@ import pytest
 import upwell
 from recovery.twins import STEPS, as_a_script, assert_checkpointed_exactly, replies_of, warnings  # noqa: F401
 from upwell._native import lay_out_set, set_layout
-from upwell._worker.checkpoints import origins
+from upwell._worker.checkpoint.pickle import origins
 from upwell.testing import check_replay
 
 pytestmark = pytest.mark.usefixtures("as_a_script")
@@ -394,7 +394,7 @@ def test_large_data_that_came_with_the_code_is_not_copied_until_it_changes():
             self.weights = weights
 
         def size(self, change):
-            from upwell._process import process
+            from upwell._core.process import process
 
             TABLE[0] += change
             return process.actor.save() and process.actor.checkpointer.size_bytes

@@ -17,7 +17,7 @@ import pytest
 import upwell
 from support import attempt, until
 from upwell import get, method, remote
-from upwell._worker.overlap import positions
+from upwell._worker.concurrency import positions
 from upwell.exceptions import ActorDiedError
 
 

@@ -7,7 +7,7 @@ import psutil
 
 import upwell
 from support import is_running, until
-from upwell._process import attached
+from upwell._core.process import attached
 
 OF_SLOWNESS = "are falling behind", "runs for long, and can have no snapshot"
 """These say only that a recovery would take long, which a busy machine can make true of any program."""

@@ -122,7 +122,7 @@ fn replay(args: &Replay, python: &Python) -> Result<(), Error> {
     let socket = unix::fresh_name();
     let listener = unix::listen(&socket).map_err(upwell_link::Error::from)?;
     let under = args.under.iter().flat_map(|it| it.split_whitespace()).map(OsString::from);
-    let mut words = under.chain(python.unbuffered("upwell._worker.replay"));
+    let mut words = under.chain(python.unbuffered("upwell._worker.offline_replay"));
     let program = PathBuf::from(words.next().expect("Python is among them"));
     let mut command = Command::new(&program);
     let manner = if args.step {

@@ -88,7 +88,7 @@ fn environment_of(mode: &Mode) -> Option<(&'static str, &'static str)> {
 }
 
 fn driver(python: &Python, verb: &str, target: &Target) -> Result<Command, Error> {
-    let mut command = python.command("upwell._jobs");
+    let mut command = python.command("upwell._commands.jobs");
     command.args([verb, &address_of(target)?]).envs(key_of(target));
     Ok(command)
 }

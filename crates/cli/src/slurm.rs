@@ -32,7 +32,7 @@ pub struct Slurm {
 /// This process becomes the Python module that looks after the node and the script.
 pub fn launch(args: &Slurm, python: &Python) -> Result<(), Error> {
     let options = serde_json::to_string(args).at(args.scratch.as_deref().unwrap_or(&python.executable))?;
-    let mut command = python.command("upwell._slurm");
+    let mut command = python.command("upwell._commands.slurm");
     command.arg(machine::home()).arg(options).args(&args.script);
     Err(command.exec()).at(&python.executable)
 }

@@ -12,7 +12,7 @@ use rustix::process::Pid;
 /// rather than wait for the kernel's next tick. With less, a rollout would lose its core half way through a step's work.
 pub const TASK_SLICE: Duration = Duration::from_micros(700);
 pub const ACTOR_SLICE: Duration = Duration::from_millis(3);
-/// Lower descriptors are left to the user's code, as `_descriptors.py` has it.
+/// Lower descriptors are left to the user's code, as `_core/high_descriptors.py` has it.
 const FIRST_OF_ENGINE: i32 = 40;
 
 thread_local! {

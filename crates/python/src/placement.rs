@@ -1,4 +1,4 @@
-//! Where a task or an actor may run, as `upwell._placement` spells it.
+//! Where a task or an actor may run, as `upwell._remote.placement` spells it.
 
 use std::cmp::Reverse;
 

@@ -119,7 +119,7 @@ impl Session {
             _ if recipe.0.is_actor() => (made.next_back(), made.next()).into_bound_py_any(py),
             0 | 1 => made.next().into_bound_py_any(py),
             _ if let Some(flow) = recipe.0.stream() => {
-                let generator = py.import("upwell._generators")?.getattr("ObjectRefGenerator")?;
+                let generator = py.import("upwell._core.generators")?.getattr("ObjectRefGenerator")?;
                 call_or_stay(&generator, &(made.next(), made.next(), flow == Flow::Paced).into_pyobject(py)?, None)
             }
             _ => PyList::new(py, made).map(Bound::into_any),

@@ -14,8 +14,8 @@ import re
 import sys
 from typing import Any
 
+from upwell._core.process import process
 from upwell._native import Noise, Recorder
-from upwell._process import process
 
 _PASSING = re.compile(r"0x[0-9a-f]+|\d{4}-\d\d-\d\d_\d\d-\d\d-\d\d")
 """Addresses, and the times that Tune puts in names."""

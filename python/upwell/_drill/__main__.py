@@ -15,10 +15,10 @@ from typing import Any
 
 import upwell
 from upwell import _launch
+from upwell._core.process import attached
 from upwell._drill import VARIABLE, report
 from upwell._drill.logbook import Logbook
 from upwell._native import Failure
-from upwell._process import attached
 
 _NODES = 3
 _POLL_S = 0.02

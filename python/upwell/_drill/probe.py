@@ -14,18 +14,18 @@ import threading
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from upwell._core.likeness import Likeness, difference, likenesses
+from upwell._core.process import process
+from upwell._core.recording import unrecorded
+from upwell._core.serialization import loads, received
 from upwell._drill.logbook import Entry, Logbook
-from upwell._likeness import Likeness, difference, likenesses
 from upwell._native import Run
-from upwell._process import process
-from upwell._recording import unrecorded
-from upwell._serialization import loads, received
-from upwell._worker.snapshots.machines import check_snapshot
+from upwell._worker.checkpoint.image.machines import check_snapshot
 
 if TYPE_CHECKING:
     from upwell._native import Session
-    from upwell._worker.actors import HostedActor
-    from upwell._worker.snapshots.cuts import Cuts
+    from upwell._worker.checkpoint.image.cuts import Cuts
+    from upwell._worker.run.actors import HostedActor
 
 
 class Round(NamedTuple):

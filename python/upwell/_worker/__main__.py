@@ -19,12 +19,14 @@ import time
 from typing import NoReturn
 
 from upwell import _launch, _native
-from upwell._descriptors import out_of_the_way
-from upwell._worker import classes, cores, exits, inputs, leftovers, lineage, noise, randomness
-from upwell._worker.checkpoints import origins, segments
-from upwell._worker.serving import Worker
-from upwell._worker.surroundings import Surroundings
-from upwell._worker.templates import REQUEST, VARIABLE, Origin, Templates
+from upwell._core.high_descriptors import out_of_the_way
+from upwell._worker.checkpoint.pickle import origins
+from upwell._worker.effects import class_ids, nondeterminism, randomness, shims
+from upwell._worker.effects.processes import leftovers, segments
+from upwell._worker.run import cores, exits, lineage
+from upwell._worker.run.serving import Worker
+from upwell._worker.run.surroundings import Surroundings
+from upwell._worker.startup.fork_server import REQUEST, VARIABLE, Origin, Templates
 
 _FORK_RETRY_S = 0.1
 _SIGNAL_CHECK_S = 2.0
@@ -49,7 +51,7 @@ def main() -> None:
         os.dup2(nothing.fileno(), 0)
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     _offer_to_die_first()
-    classes.make_ids_repeatable()
+    class_ids.make_ids_repeatable()
     preload()
     # Listing the modules writes to the page of each one's name, which a worker would have to copy.
     template, surroundings = os.getpid(), Surroundings()
@@ -143,9 +145,9 @@ def preload() -> None:
         importlib.import_module("numpy.random")
     exits.install()
     leftovers.install()
-    inputs.install()
+    shims.install()
     randomness.install()
-    noise.install()
+    nondeterminism.install()
     segments.install()
     lineage.note_base()
     origins.pass_over_preloaded()
@@ -182,7 +184,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
             with out_of_the_way():
                 worker = Worker(socket, surroundings)
             _native.Noise.await_tracer()
-            noise.begin()
+            nondeterminism.begin()
             worker.serve()
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)

@@ -3,8 +3,8 @@
 from typing import TYPE_CHECKING
 
 from upwell import _lacking
-from upwell._cluster import get_node_ip_address
-from upwell._names import list_named_actors
+from upwell._core.cluster import get_node_ip_address
+from upwell._core.names import list_named_actors
 from upwell.util import accelerators, scheduling_strategies
 from upwell.util.actor_pool import ActorPool
 from upwell.util.check_serialize import inspect_serializability

@@ -5,7 +5,7 @@ from __future__ import annotations
 import collections
 from typing import Any
 
-from upwell._labels import Constraint
+from upwell._core.node_labels import Constraint
 
 Bundle = tuple[dict[str, float], list[Constraint]]
 Node = dict[str, Any]

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._objects import get, wait
+from upwell._core.objects import get, wait
 
 if TYPE_CHECKING:
     from upwell._native import ObjectRef

@@ -8,7 +8,7 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
-from upwell._serialization import Pickler
+from upwell._core.serialization import Pickler
 
 
 class FailureTuple:

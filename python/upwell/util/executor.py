@@ -13,12 +13,12 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
-from upwell._cluster import whole_cpus
-from upwell._code import name_of
+from upwell._core.cluster import whole_cpus
+from upwell._core.code import name_of
+from upwell._core.process import process
+from upwell._core.recording import recall, record, site_of
 from upwell._decorator import remote
 from upwell._native import Recorder
-from upwell._process import process
-from upwell._recording import recall, record, site_of
 
 if TYPE_CHECKING:
     from upwell._native import Branch, ObjectRef

@@ -15,10 +15,10 @@ from gymnasium.spaces import Box
 from gymnasium.vector import AutoresetMode, SyncVectorEnv, VectorEnv
 from gymnasium.vector.utils import batch_space, concatenate, create_empty_array, iterate
 
-from upwell._cluster import whole_cpus
+from upwell._core.cluster import whole_cpus
+from upwell._core.objects import get, wait
+from upwell._core.submission import batch
 from upwell._decorator import remote
-from upwell._objects import get, wait
-from upwell._submission import batch
 
 __all__ = ["ActorVectorEnv"]
 

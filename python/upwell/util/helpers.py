@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
-from upwell._objects import get, wait
+from upwell._core.objects import get, wait
 
 if TYPE_CHECKING:
     from upwell._native import ObjectRef

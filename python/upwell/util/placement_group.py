@@ -10,15 +10,15 @@ import sys
 import time
 from typing import Any
 
-from upwell import _labels, _names
 from upwell._as_ray import is_library_calling
-from upwell._errors import exception_of
-from upwell._ids import PlacementGroupID
+from upwell._core import names, node_labels
+from upwell._core.errors import exception_of
+from upwell._core.ids import PlacementGroupID
+from upwell._core.objects import get, wait
+from upwell._core.process import Membership, attached, process, thread
+from upwell._core.recording import replayed, site_of
+from upwell._core.submission import pack
 from upwell._native import Failure, ObjectRef, Recipe, Recorder, adopt
-from upwell._objects import get, wait
-from upwell._process import Membership, attached, process, thread
-from upwell._recording import replayed, site_of
-from upwell._submission import pack
 from upwell.exceptions import RaySystemError
 from upwell.util._feasibility import Bundle, can_never_fit
 from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
@@ -138,8 +138,8 @@ def placement_group(
     amounts = [{resource: float(amount) for resource, amount in bundle.items()} for bundle in bundles]
     parts = []
     for bundle, selector in zip(amounts, selectors, strict=True):
-        resources, constraints = _labels.split_off_nodes(bundle)
-        parts.append((resources, constraints + _labels.parse("bundle_label_selector", selector)))
+        resources, constraints = node_labels.split_off_nodes(bundle)
+        parts.append((resources, constraints + node_labels.parse("bundle_label_selector", selector)))
     if (
         not name
         and not lifetime
@@ -148,11 +148,11 @@ def placement_group(
     ):
         name = f"{_LIBRARIES_PREFIX}{attached().program.job}-{os.urandom(8).hex()}"
     listing = amounts, strategy, name or "", parts
-    claimed = (_names.key(_names.GROUP, name), pickle.dumps(listing)) if name else None
+    claimed = (names.key(names.GROUP, name), pickle.dumps(listing)) if name else None
     recipe = Recipe.group(strategy, parts, claimed, lifetime == "detached")
     # The arguments serve only to tell this group from another on a replay.
     ref, claim = attached().session.submit(recipe, *pack("placement_group", (listing,), {}))
-    if claim is not None and not _names.is_won(claim):
+    if claim is not None and not names.is_won(claim):
         raise RaySystemError(f"Failed to create placement group because name {name!r} already exists.")
     group = _handle(ref, listing)
     if not process.is_worker:
@@ -173,13 +173,13 @@ def remove_placement_group(placement_group: PlacementGroup) -> None:
 
 def _libraries_groups() -> list[str]:
     """Those of this program, in any namespace. They would keep their bundles until it ends."""
-    keys, own = attached().session.list_names(f"{_names.GROUP}:"), f"/{_LIBRARIES_PREFIX}{attached().program.job}-"
+    keys, own = attached().session.list_names(f"{names.GROUP}:"), f"/{_LIBRARIES_PREFIX}{attached().program.job}-"
     return [] if isinstance(keys, Failure) else [key for key in keys if own in key]
 
 
 def _remove_groups(keys: list[str]) -> None:
     for key in keys:
-        if found := _names.look_up(key):
+        if found := names.look_up(key):
             remove_placement_group(_handle(*found))
 
 
@@ -187,7 +187,7 @@ def get_placement_group(placement_group_name: str) -> PlacementGroup:
     """The living group with this name, in the caller's namespace."""
     if not placement_group_name:
         raise ValueError("Please supply a non-empty value to get_placement_group")
-    if found := _names.look_up(_names.key(_names.GROUP, placement_group_name)):
+    if found := names.look_up(names.key(names.GROUP, placement_group_name)):
         return _handle(*found)
     raise ValueError(f"Failed to look up placement group with name: {placement_group_name}")
 
@@ -202,8 +202,8 @@ def placement_group_table(placement_group: PlacementGroup | None = None) -> dict
     """The state of one group or, by ID, of all that have names or that this driver has made."""
     if placement_group is not None:
         return {} if placement_group.is_empty else _describe(placement_group)
-    keys = (_names.key(_names.GROUP, name, namespace) for namespace, name in _names.listed(_names.GROUP, True))
-    named = [_handle(*found) for found in map(_names.look_up, keys) if found]
+    keys = (names.key(names.GROUP, name, namespace) for namespace, name in names.listed(names.GROUP, True))
+    named = [_handle(*found) for found in map(names.look_up, keys) if found]
     return {group.id.hex(): _describe(group) for group in dict.fromkeys([*_made_here().values(), *named])}
 
 

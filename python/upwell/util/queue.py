@@ -11,10 +11,10 @@ import time
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from upwell._cancel import cancel
+from upwell._core.cancel import cancel
+from upwell._core.objects import get, wait
+from upwell._core.recording import replayed, site_of
 from upwell._decorator import remote
-from upwell._objects import get, wait
-from upwell._recording import replayed, site_of
 from upwell.actor import kill
 
 _CLOCK = site_of("queue")

@@ -6,7 +6,7 @@ import re
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from upwell._labels import Constraint
+    from upwell._core.node_labels import Constraint
     from upwell.util.placement_group import PlacementGroup
 
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from upwell._serialization import custom_reducers
+from upwell._core.serialization import custom_reducers
 
 T = TypeVar("T")
 

@@ -6,7 +6,7 @@ line from a count of attempts. Right: the table has it once, or the driver is to
 from harness import *
 from _tools import *
 
-from upwell._process import attached
+from upwell._core.process import attached
 
 
 @ray.remote

@@ -9,7 +9,7 @@ from _tools import *
 @ray.remote(checkpoint="every_call")
 class Keeper:
     def write(self):
-        from upwell._worker.inputs import owned
+        from upwell._worker.replay import owned
 
         self.path = Path(tempfile.mkdtemp(), "model")
         self.path.write_text("weights")

@@ -10,7 +10,7 @@ from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 @ray.remote
 def append(place, is_bare, pause):
-    from upwell._worker.inputs import outside
+    from upwell._worker.replay import outside
 
     def save(*args, real=outside.save, **keywords):
         real(*args, **keywords)

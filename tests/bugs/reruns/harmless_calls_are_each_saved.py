@@ -14,7 +14,7 @@ class Reporter:
     images = 0
 
     def __init__(self):
-        from upwell._process import process
+        from upwell._core.process import process
 
         process.snapshot_hooks.append(self)
         self.said = []

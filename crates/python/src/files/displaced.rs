@@ -1,4 +1,4 @@
-//! The paths that lead to other files for this job, since another's are there: see `_worker/inputs/owned.py`.
+//! The paths that lead to other files for this job, since another's are there: see `_worker/replay/owned.py`.
 
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
 

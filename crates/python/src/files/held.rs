@@ -1,4 +1,4 @@
-//! What the threads that change files and the thread that takes cuts tell each other: see `snapshots/held_files.py`.
+//! What the threads that change files and the thread that takes cuts tell each other: see `checkpoint/image/held_files.py`.
 //!
 //! A lock dies with its holder, so a restore must know whether another has written since. Each covered change leaves a
 //! *mark* on its file, which says that this process made it.

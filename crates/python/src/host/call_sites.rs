@@ -10,16 +10,16 @@ use upwell_client::Site;
 /// What it calls is the next function on the stack, or a dot and the submission's label. If it is empty, anything fits.
 type Pin = (&'static str, &'static str, i64);
 
-/// By the name under which each module is stored. Nothing is ever added.
+/// By the name that each module has now. Nothing is ever added.
 const PINS: &[(&str, &[Pin])] = &[
-    ("upwell._method", &[("remote", "admit", 110), ("remote", "", 58), ("remote_many", "", 62), ("admit", "", 95)]),
+    ("upwell._remote.method", &[("remote", "admit", 110), ("remote", "", 58), ("remote_many", "", 62), ("admit", "", 95)]),
     ("upwell.remote_function", &[("remote", "", 51), ("remote_many", "", 55)]),
     ("upwell.actor", &[("remote", "", 74), ("_create", "", 127), ("_end_if_named", "", 277)]),
-    ("upwell._submission", &[("_remote", "", 125), ("submit_many", "", 136), ("<listcomp>", "", 136)]),
-    ("upwell._recording", &[("call", "", 66)]),
-    ("upwell._interface", &[("<lambda>", "", 35)]),
+    ("upwell._core.submission", &[("_remote", "", 125), ("submit_many", "", 136), ("<listcomp>", "", 136)]),
+    ("upwell._core.recording", &[("call", "", 66)]),
+    ("upwell._remote.interface", &[("<lambda>", "", 35)]),
     (
-        "upwell._script",
+        "upwell._commands.script",
         &[
             ("run_submitted_script", "", 78),
             ("_execute", "_report", 357),

@@ -323,7 +323,7 @@ impl Ending {
         is_first.then(|| ENDING.try_lock_for(LOCK_PATIENCE)?.take()).flatten()
     }
 
-    /// As events, in the form that `_script_output.py` gives them.
+    /// As events, in the form that `_commands/script_output.py` gives them.
     fn send_last_output(&self) -> Option<()> {
         let (driver, topic) = &self.follower;
         for (index, stream) in self.spooler.get().join()?.iter().enumerate() {

@@ -18,9 +18,9 @@ const REQUESTS_TO_END: [c_int; 6] =
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
 /// One that has called `_exit` cannot go on, so the process then ends as if it had crashed.
 const EXIT_PATIENCE: Duration = Duration::from_secs(60);
-/// Beyond the first real-time signal. `_script.py` has it too.
+/// Beyond the first real-time signal. `_commands/script.py` has it too.
 const STOP_NOW_SIGNAL: c_int = 7;
-/// The same for the one that raises `KeyboardInterrupt`, which `_worker/exits.py` has.
+/// The same for the one that raises `KeyboardInterrupt`, which `_worker/run/exits.py` has.
 const OWN_INTERRUPT_SIGNAL: c_int = 5;
 const NO_STATUS: c_int = -1;
 
@@ -236,7 +236,7 @@ fn has_just_reaped(pid: libc::pid_t, context: Option<&libc::ucontext_t>) -> bool
     pid > 0 && returned == Some(pid.into()) && unsafe { libc::kill(pid, 0) } != 0
 }
 
-/// By the mark that `_marks.py` gives its processes.
+/// By the mark that `_core/marks.py` gives its processes.
 fn is_of_this_job(pid: libc::pid_t) -> bool {
     let mark_of = |pid| {
         let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };

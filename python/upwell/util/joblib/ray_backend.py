@@ -10,10 +10,10 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from joblib.parallel import TASK_PENDING, AutoBatchingMixin, ParallelBackendBase, parallel_config
 
-from upwell import _options
-from upwell._cluster import whole_cpus
-from upwell._objects import get, put, wait
-from upwell._process import process
+from upwell._core.cluster import whole_cpus
+from upwell._core.objects import get, put, wait
+from upwell._core.process import process
+from upwell._remote import option_parsing
 from upwell.util.executor import Executor
 
 if TYPE_CHECKING:
@@ -86,7 +86,7 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
     def configure(self, n_jobs: int | None = 1, parallel: Any = None, **others: Any) -> int:
         self.parallel, self._n_jobs = parallel, self.effective_n_jobs(n_jobs)
         # Ray's backend is made of actors, so its users may pass what only those can have.
-        for_actors = _options.ACTOR.checks.keys() - _options.TASK.checks.keys()
+        for_actors = option_parsing.ACTOR.checks.keys() - option_parsing.TASK.checks.keys()
         options = {name: value for name, value in self.ray_remote_args.items() if name not in for_actors}
         self._has_ended = threading.Event()
         if process.is_worker and hasattr(parallel, "_wait_retrieval"):

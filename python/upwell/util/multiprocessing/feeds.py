@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from multiprocessing import TimeoutError
 from typing import TYPE_CHECKING
 
-from upwell._objects import wait
+from upwell._core.objects import wait
 
 if TYPE_CHECKING:
     from upwell.util.multiprocessing.results import Chunk

@@ -9,7 +9,7 @@ import contextlib
 from types import FunctionType
 from typing import Any
 
-from upwell._serialization import Pickler
+from upwell._core.serialization import Pickler
 from upwell.util.multiprocessing.scopes import has_name, parts_of
 
 

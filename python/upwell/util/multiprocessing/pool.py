@@ -11,12 +11,12 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
-from upwell import _driver
-from upwell._cluster import whole_cpus
+from upwell._core.cluster import whole_cpus
+from upwell._core.errors import user_traceback
+from upwell._core.objects import get, put, wait
+from upwell._core.submission import batch
 from upwell._decorator import remote
-from upwell._errors import user_traceback
-from upwell._objects import get, put, wait
-from upwell._submission import batch
+from upwell._driver import connection
 from upwell.actor import kill
 from upwell.util.multiprocessing import scopes
 from upwell.util.multiprocessing.feeds import Feed
@@ -255,8 +255,8 @@ def _connect(processes: int | None, address: str | None) -> int:
     """Returns the pool's size."""
     if processes is not None and processes <= 0:
         raise ValueError("Processes in the pool must be >0.")
-    if not _driver.is_initialized():
-        _driver.init(address, num_cpus=processes if _driver.resolve(address) is None else None)
+    if not connection.is_initialized():
+        connection.init(address, num_cpus=processes if connection.resolve(address) is None else None)
     cpus = whole_cpus()
     if (processes or 1) > cpus:
         raise ValueError(f"Tried to start a pool with {processes or 1} processes, but the cluster has {cpus} CPUs.")

@@ -10,10 +10,10 @@ from collections.abc import Callable
 from multiprocessing import TimeoutError
 from typing import TYPE_CHECKING, Any
 
+from upwell._core.objects import get, wait
+from upwell._core.process import process
+from upwell._core.recording import site_of
 from upwell._native import Recorder
-from upwell._objects import get, wait
-from upwell._process import process
-from upwell._recording import site_of
 from upwell.exceptions import RayError
 
 if TYPE_CHECKING:

@@ -17,9 +17,9 @@ from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
+from upwell._core.process import process
+from upwell._core.serialization import Pickler
 from upwell._native import ObjectRef, digest
-from upwell._process import process
-from upwell._serialization import Pickler
 
 _make_function = cloudpickle._make_function
 _fill_function = cloudpickle._function_setstate

@@ -5,7 +5,7 @@ import socket
 
 import upwell
 from upwell._as_ray import absent
-from upwell._process import process
+from upwell._core.process import process
 
 __getattr__ = absent.names_of(__name__)
 

@@ -6,15 +6,15 @@ from collections.abc import Callable
 from typing import Any
 
 import upwell
-from upwell import _driver
 from upwell._as_ray import absent
+from upwell._core.process import process
+from upwell._core.serialization import custom_reducers
+from upwell._driver import connection
 from upwell._native import Recorder, scratch_folder
-from upwell._process import process
-from upwell._serialization import custom_reducers
 
 SCRIPT_MODE, WORKER_MODE, LOCAL_MODE, SPILL_WORKER_MODE, RESTORE_WORKER_MODE = range(5)
 
-_post_init_hooks = _driver.after_init
+_post_init_hooks = connection.after_init
 
 __getattr__ = absent.names_of(__name__)
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import upwell
 from upwell._as_ray import absent
-from upwell._interface import Interface
+from upwell._remote.interface import Interface
 from upwell.actor import ActorHandle
 from upwell.exceptions import ActorDiedError, ActorUnavailableError, GetTimeoutError, ObjectLostError
 

@@ -1,0 +1,1 @@
+"""The Python halves of `upwell submit` and `upwell slurm`."""

@@ -1,0 +1,171 @@
+"""`upwell submit`, `wait` and `stop`, once the command has checked its arguments."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import signal
+import sys
+import tokenize
+from collections.abc import Callable
+from typing import Any
+
+import upwell
+from upwell import _as_ray
+from upwell._commands import script, submitted_folders
+from upwell._commands.script_output import OUTPUT_TOPIC, Ending, Follower
+from upwell._core import marks, script_files
+from upwell._core.process import Attachment, attached, process
+from upwell._core.sources import importer, storing
+from upwell._driver.connection import program_name
+from upwell._driver.printing import Printer, listeners
+from upwell._native import Failure
+from upwell.exceptions import RayError, SessionLost
+from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+_WARNINGS_PERIOD_S = 1.0
+_STOP_PATIENCE_S = 5.0
+"""For one round of stopping a whole job. The command then looks at what is left."""
+_NODE_PATIENCE_S = 15.0
+_DRIVER_DIGITS = 24
+"""A job's ID begins with that of the driver that submitted it."""
+
+
+def submit(argv: list[str]) -> str:
+    """Returns the job's ID, once the job is saved."""
+    path = os.path.abspath(argv[0])
+    with tokenize.open(path) as file:
+        source = file.read()
+    # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
+    sys.path[:0] = os.path.dirname(path), _as_ray.FOLDER
+    session, program = attached()
+    session.name_program(program_name(path))
+    storing.sources_for(attached(), [source.encode(), *(os.fsencode(f'"{word}"') for word in argv[1:])])
+    sources = [source.encode(), *filter(None, map(importer.kept_source, importer.kept.files))]
+    submitter = submitted_folders.send_folders(sources, attached())
+    process.attachment = Attachment(
+        session, program.changed(mark=marks.mark_of(session.caller_id), submitter=submitter)
+    )
+    return script.submit(path, source, argv).hex()
+
+
+def wait(job: str, follower: Follower) -> int:
+    result: upwell.ObjectRef[Ending] | None = upwell.ObjectRef.from_hex(job)
+    shown = 0
+    while result is not None:
+        is_ready = upwell.wait([result], timeout=_WARNINGS_PERIOD_S)[0]
+        shown = _show_warnings(job[:_DRIVER_DIGITS], shown)
+        if is_ready:
+            try:
+                ending = upwell.get(result)
+            except RayError:
+                _show_last_output(job[:_DRIVER_DIGITS], follower)
+                raise
+            if not isinstance(ending, Ending):
+                raise RayError(f"{job} is the ID of a value, but not of a job")
+            result = ending.successor
+    follower.finish(ending)
+    status, *crash = bytes(ending.status)
+    if crash:
+        cause = f", the last time of signal {crash[0]} ({signal.strsignal(crash[0])})" if crash[0] else ""
+        raise RayError(f"the script's worker died each time that it was run{cause}")
+    return status
+
+
+def _show_last_output(driver: str, follower: Follower) -> None:
+    """For a job that has ended between two attempts, from the machine of the last."""
+    with contextlib.suppress(RayError):
+        changes = _on_each_node(script_files.last_change, driver)
+        if any(changes.values()):
+            read = _on(max(changes, key=changes.__getitem__), script_files.read)
+            for index in range(2):
+                follower.finish_with_tail(index, *upwell.get(read.remote(driver, index + 1), timeout=_NODE_PATIENCE_S))
+            return
+    print("upwell: no machine that is up has what the script may have printed", file=sys.stderr)
+
+
+def _show_warnings(driver: str, shown: int) -> int:
+    """Those after the first `shown` that the driver's program has had. Returns how many that makes."""
+    session = attached().session
+    # A driver is shown its own as they come. If their shard is lost, reading the result will say so.
+    if driver == session.caller_id or isinstance(warnings := session.list_warnings(driver), Failure):
+        return shown
+    for _, text in warnings[shown:]:
+        Printer(shows_output=False).show("warning", "", text)
+    return len(warnings)
+
+
+def stop(lines: list[str]) -> int:
+    """Each line has the kind and the ID of something to end. A script is asked first, so that it saves its output."""
+    session, endings = attached().session, []
+    work = [(kind, upwell.ObjectRef._from_any_hex(text)) for kind, text in map(str.split, lines)]
+    for kind, ref in work:
+        if kind.startswith("script:"):
+            _, node, pid = kind.split(":")
+            for number in script.STOP_SIGNALS:
+                _asking = _on(node, _ask_to_stop).remote(int(pid), int(number))
+                if upwell.wait([ref], timeout=_STOP_PATIENCE_S)[0]:
+                    break
+        if kind == "actor":
+            endings.append(session.kill(ref, False))
+        else:
+            upwell.cancel(ref, force=kind == "task")
+            endings += [ref] * (kind == "task")
+    session.flush()
+    if endings:
+        upwell.wait(endings, num_returns=len(endings), timeout=_STOP_PATIENCE_S if len(work) > 1 else None)
+    return 0
+
+
+def _ask_to_stop(pid: int, number: int) -> None:
+    if os.getpgid(pid) == os.getpgrp():  # Otherwise it is ending by itself, or has ended.
+        os.kill(pid, number)
+
+
+def sweep(driver: str) -> int:
+    """Ends the programs that a job has left running. Says so, if there were any."""
+    if any(_on_each_node(marks.kill_leftovers, marks.mark_of(driver)).values()):
+        print("ended")
+    return 0
+
+
+def _on(node: str, function: Callable[..., Any]) -> Any:
+    place = NodeAffinitySchedulingStrategy(node, soft=False)
+    return upwell.remote(num_cpus=0, max_retries=0, scheduling_strategy=place)(function)
+
+
+def _on_each_node(function: Callable[..., Any], *args: Any) -> dict[str, Any]:
+    """Its results, from those that answer in time."""
+    nodes = [node["NodeID"] for node in upwell.nodes() if node["Alive"]]
+    asked, results = {_on(node, function).remote(*args): node for node in nodes}, {}
+    ready, late = upwell.wait(list(asked), num_returns=len(asked), timeout=_NODE_PATIENCE_S)
+    for ref in late:
+        upwell.cancel(ref)
+    for ref in ready:
+        with contextlib.suppress(RayError):
+            results[asked[ref]] = upwell.get(ref)
+    return results
+
+
+def main(verb: str, address: str, *arguments: str) -> int | str:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    follower = Follower()
+    if verb == "run":
+        listeners[OUTPUT_TOPIC] = follower.handle_event
+    try:
+        with upwell.init(address, log_to_driver=verb == "run"):
+            if verb == "wait":
+                return wait(arguments[0], follower)
+            if verb == "stop":
+                return stop(sys.stdin.readlines())
+            if verb == "sweep":
+                return sweep(arguments[0])
+            job = submit(list(arguments))
+            print(job, file=sys.stderr if verb == "run" else sys.stdout, flush=True)
+            return wait(job, follower) if verb == "run" else 0
+    except (OSError, RayError, SessionLost, SyntaxError, UnicodeDecodeError) as error:
+        return f"upwell: {error}"
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))

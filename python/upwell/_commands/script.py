@@ -1,0 +1,393 @@
+"""A submitted script, as its worker runs it. It ends as under `python`: the interpreter is finalised."""
+
+from __future__ import annotations
+
+import _thread
+import atexit
+import builtins
+import contextlib
+import ctypes
+import errno
+import functools
+import gc
+import linecache
+import os
+import posix
+import signal
+import sys
+import threading
+import time
+import types
+import weakref
+from typing import IO, TYPE_CHECKING, Any, NoReturn
+
+import upwell
+from upwell._commands.script_output import Output
+from upwell._core.errors import user_traceback
+from upwell._core.high_descriptors import FIRST_OF_ENGINE
+from upwell._core.process import attached, process, thread
+from upwell._core.recording import recall, record, replayed, site_of, unrecorded
+from upwell._decorator import remote
+from upwell._native import Leftovers, Performer, Recorder, Spooler
+from upwell.util.placement_group import _libraries_groups, _remove_groups
+
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterator
+
+    from upwell._native import ObjectRef, Run
+
+_SIGNALLED = 128
+"""Plus the signal's number, as a shell has it."""
+_REQUESTS_TO_END = signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2
+STOP_SIGNALS = signal.SIGRTMIN + 6, signal.SIGRTMIN + 7
+"""The second has a native handler, for a script that never comes back to Python."""
+_BRIEF_LIFE_S = 60
+_MAX_BRIEF_LIVES = 3
+"""In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
+_STORED_AS = "upwell." + "_script"
+"""A part of its sites, which stays whatever this module is called."""
+_UNREPLAYABLE = site_of(_STORED_AS, "unreplayable")
+_OUTSIDE = site_of(_STORED_AS, "outside")
+_RESULT = site_of(_STORED_AS, "result")
+_RESUMED = "The script has lost its process. Its run goes on from its checkpoints, as after Tuner.restore()."
+
+
+def submit(path: str, source: str, argv: list[str], brief_lives: int = 0) -> ObjectRef[Any]:
+    # One that differs when it is run again goes on, as a task would.
+    on_divergence = attached().program.on_divergence or "warn"
+    host: Any = remote(num_cpus=0, on_divergence=on_divergence)(SubmittedScript)
+    call: ObjectRef[Any] = host.remote().run_submitted_script.remote(path, source, argv, brief_lives)
+    return call
+
+
+class SubmittedScript:
+    """An actor rather than a task, because a script takes over its process: `__main__`, `argv` and both streams.
+
+    `upwell list jobs` and `upwell stop` know it by its name.
+    """
+
+    def run_submitted_script(self, path: str, source: str, argv: list[str], brief_lives: int) -> NoReturn:
+        assert thread.run is not None
+        script = process.script = Script(thread.run, path, source, argv, brief_lives)
+        attached().session.flush()  # So that the node has its will.
+        if recall(_UNREPLAYABLE):
+            script.start_afresh()
+        vars(sys).update(stdout=(out := _stream(1)), __stdout__=out, stderr=(err := _stream(2)), __stderr__=err)
+        sys.modules["__main__"] = types.ModuleType("__main__")
+        namespace = vars(sys.modules["__main__"])
+        # Frames that never return lead to the script's globals, so Python would not let go of them by itself.
+        _on_finalising = weakref.ref(sys.modules["__main__"], lambda _: _release(namespace))
+        script.end_in_order(_execute(path, source, argv, namespace))
+
+
+class Script:
+    """Each way for the script to end makes its status the call's result. Its node does that for a last crash."""
+
+    def __init__(self, run: Run, path: str, source: str, argv: list[str], brief_lives: int) -> None:
+        assert process.actor is not None
+        self._attachment, self.driver = attached(), run.driver
+        self._session, self._call, self._brief_lives = self._attachment.session, (path, source, argv[:]), brief_lives
+        self._began_at, self._began_on = replayed(site_of(_STORED_AS, "began"), _now_and_here)
+        # With this beside its result, a script that has ended is never replayed.
+        self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
+        self._ending = threading.Lock()
+        self._counting = threading.Lock()
+        self.live_runs = 0
+        """Of Tune or Train. No savepoint is taken while there are any."""
+        self._older_groups: list[str] = []
+        signal.signal(STOP_SIGNALS[0], lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
+        _note_handlers()
+        _stand_in_for_exits()
+        process.snapshot_hooks.append(_EngineDescriptors(self._output))
+
+    def may_have_cuts(self) -> bool:
+        return not self.live_runs and not self._ending.locked()
+
+    def note_own_signal(self, number: int) -> None:
+        """A script that passes on a signal from outside has not chosen to end. Its machine may be going down."""
+        if number not in _REQUESTS_TO_END or number in signal.pthread_sigmask(signal.SIG_BLOCK, []):
+            return
+        if Spooler.has_default_action(number) and not Spooler.has_heard_stranger():
+            self.end(_SIGNALLED + number, is_orderly=False)
+
+    def end_in_order(self, status: int) -> NoReturn:
+        if not process.is_script:  # The script has forked, and this is the child.
+            ctypes.pythonapi.Py_Exit(status)
+        # Python would do these two itself, but they may still use the cluster, and run for long.
+        threading._shutdown()  # type: ignore[attr-defined]
+        atexit._run_exitfuncs()
+        if process.actor and process.actor.background:
+            from upwell._worker.replay.spawning import leave_turns
+
+            process.actor.background.end_call()
+            leave_turns()
+        gc.unfreeze()
+        self.end(status, is_orderly=True)
+
+    def outside_history(self, work: Callable[[], Any], *, logs_result: bool = False) -> Any:
+        """For a run of Tune or Train, which has its own recovery. A replay does it live, then goes on replaying."""
+        # `upwell submit` has no use for a worker's modules.
+        from upwell._worker.effects.files.handles import placed_writers
+        from upwell._worker.replay.contents import NO_STEP
+        from upwell._worker.replay.outside import Request, save
+        from upwell._worker.replay.spawning import without_turns
+
+        if (run := thread.run) is None and not Recorder.is_recording():
+            return work()
+        performer = Performer(self._session)
+        if not (past := recall(_OUTSIDE)):
+            record(_OUTSIDE, True)
+        ending = Request(replayed(_RESULT, lambda: site_of(os.urandom(8)))) if logs_result else None
+        for writer in placed_writers() if past else ():
+            if writer.can_rewind():
+                writer.rewind()  # The run's callbacks may write to it.
+        upwell.put(None)  # That goes to the log with it, as do the inputs that have led here.
+
+        def work_for_no_step() -> Any:
+            thread.run, branch = None, Recorder.enter(None)
+            performer.act_for(NO_STEP)
+            try:
+                with self._live_run() as older_groups:
+                    if past:
+                        self._session.warn_once(self.driver, "resumed", _RESUMED)
+                        _remove_groups(older_groups)
+                    return work()
+            finally:
+                performer.act_for(run.id if run else None)
+                Recorder.enter(branch)
+                thread.run = run
+
+        if ending and ending.is_logged:
+            return without_turns(ending.outcome)
+        result = without_turns(work_for_no_step)
+        if ending:
+            ending.end(result)
+            save()
+        return result
+
+    @contextlib.contextmanager
+    def _live_run(self) -> Iterator[list[str]]:
+        """Gives the placement groups that belong to none of the runs that this process is making."""
+        with self._counting:
+            if not self.live_runs:
+                self._older_groups = _libraries_groups()
+            self.live_runs += 1
+        try:
+            yield self._older_groups
+        finally:
+            with self._counting:
+                self.live_runs -= 1
+
+    def note_unreplayable(self) -> None:
+        """So that a later attempt need not run as far as this to find that out."""
+        if Recorder.is_recording():
+            record(_UNREPLAYABLE, True)
+
+    def start_afresh(self) -> None:
+        """For a replay that cannot go on. The job passes to a new script, and this one ends, as do its actors.
+
+        It returns only if the script keeps dying.
+        """
+        with unrecorded():
+            is_brief = time.time() - self._began_at < _BRIEF_LIFE_S
+            has_crashed = any(node["Alive"] and node["NodeID"] == self._began_on for node in upwell.nodes())
+        brief_lives = self._brief_lives + has_crashed if is_brief else 0
+        if brief_lives < _MAX_BRIEF_LIVES:
+            _remove_groups(_libraries_groups())
+            thread.attachment = self._attachment
+            self.end(0, is_orderly=False, successor=submit(*self._call, brief_lives))
+
+    def end(self, status: int, *, is_orderly: bool, successor: ObjectRef[Any] | None = None) -> NoReturn:
+        self._ending.acquire()  # For good: any other thread that comes here waits for the process to end.
+        Leftovers.release_all_but([])  # What it leaves running is not ended with its worker.
+        with contextlib.suppress(OSError):
+            os.setpgid(0, 0)
+        thread.run = None  # So no savepoint is taken from here on.
+        process.end_cuts()
+        self._output.end(status % 256, is_orderly, successor)
+
+    def _stop(self) -> NoReturn:
+        """It ends with a result, since that has its output. Its node ends its descendants."""
+        self._ending.acquire()
+        Leftovers.release_set_apart()
+        with contextlib.suppress(OSError):
+            os.write(2, b"upwell: the job has been stopped\n")
+        self._output.end(1, False, None)
+
+
+class _EngineDescriptors:
+    """Those that the script did not open, which it cannot close or replace."""
+
+    def __init__(self, output: Output) -> None:
+        from upwell._worker.patching import sites
+
+        self._output, self._scripts = output, {0, 1, 2}
+        self._certain: set[int] | None = None
+        """During an attempt at a snapshot while the script's threads run on, and may open more."""
+        self.after_snapshot(is_restored=False)
+        real_close, real_close_range, real_dup2, real_fdopen = os.close, os.closerange, os.dup2, os.fdopen
+
+        def close(fd: int) -> None:
+            if not self._is_kept(fd) or (_is_called_by_engine() and self._let_go(fd)):
+                real_close(fd)
+
+        def close_range(low: int, high: int, /) -> None:
+            for kept in sorted(self._engines):
+                if low <= kept < high and self._is_kept(kept):
+                    real_close_range(low, kept)
+                    low = kept + 1
+            real_close_range(low, high)
+
+        def dup2(fd: int, fd2: int, inheritable: bool = True) -> int:
+            if not self._is_kept(fd2) or (_is_called_by_engine() and self._let_go(fd2)):
+                return real_dup2(fd, fd2, inheritable)
+            if _identity(fd) != _identity(os.devnull):  # That is another way to close it.
+                raise OSError(errno.EBADF, f"Descriptor {fd2} is Upwell's own. Take one below {FIRST_OF_ENGINE}")
+            return fd2
+
+        def fdopen(fd: int, *args: Any, **keywords: Any) -> Any:
+            if isinstance(fd, int) and self._is_kept(fd) and not (_is_called_by_engine() and self._let_go(fd)):
+                raise OSError(errno.EBADF, os.strerror(errno.EBADF))
+            return real_fdopen(fd, *args, **keywords)
+
+        for name, replacement in ("close", close), ("closerange", close_range), ("dup2", dup2):
+            setattr(posix, name, sites.replace(os, name, replacement))
+        sites.replace(os, "fdopen", fdopen)
+
+    def _is_kept(self, descriptor: int) -> bool:
+        """The engine may have closed it since, and the number may now be the script's."""
+        known = self._engines.get(descriptor)
+        return process.is_script and known is not None and _identity(descriptor) == known
+
+    def _let_go(self, descriptor: int) -> bool:
+        self._engines.pop(descriptor, None)
+        Spooler.guard(list(self._engines))
+        return True
+
+    def before_snapshot(self) -> list[int]:
+        from upwell._worker.replay.moments import busy_thread
+
+        kept = {it for it in list(self._engines) if self._is_kept(it)}
+        self._scripts, self._certain = _open_descriptors() - kept, kept if busy_thread(()) else None
+        if self._certain is None:
+            self._keep(set())
+        return []
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        if self._certain is None or is_restored:
+            self._keep(_open_descriptors() - self._scripts)
+        else:
+            self._keep({*self._certain, *self._output.spoolers_descriptors})
+
+    def _keep(self, descriptors: set[int]) -> None:
+        self._engines = {it: _identity(it) for it in descriptors}
+        Spooler.guard(list(self._engines))
+
+
+@unrecorded()
+def _identity(file: int | str) -> tuple[int, int] | None:
+    with contextlib.suppress(OSError):
+        status = os.stat(file)
+        return status.st_dev, status.st_ino
+    return None
+
+
+def _is_called_by_engine() -> bool:
+    return bool(sys._getframe(2).f_globals.get("__name__", "").startswith("upwell."))
+
+
+@unrecorded()
+def _open_descriptors() -> set[int]:
+    # One of those that are listed was the listing's own.
+    return {int(name) for name in os.listdir("/proc/self/fd") if os.path.lexists(f"/proc/self/fd/{name}")}
+
+
+def _note_handlers() -> None:
+    set_for_real = signal.signal
+
+    @functools.wraps(set_for_real)
+    def set_handler(signalnum: int, handler: Any) -> Any:
+        earlier = set_for_real(signalnum, handler)
+        if callable(handler):
+            Spooler.note_handler(signalnum)
+        Spooler.note_default_action(signalnum)
+        return earlier
+
+    vars(signal).update(signal=set_handler)
+
+
+@unrecorded()
+def _now_and_here() -> tuple[float, str]:
+    return time.time(), upwell.get_runtime_context().get_node_id()
+
+
+def _stand_in_for_exits() -> None:
+    real_exit, real_execve = os._exit, os.execve
+
+    @functools.wraps(real_exit)
+    def exit_now(status: int) -> NoReturn:
+        if process.script is None:
+            real_exit(status)
+        if _is_called_by_engine():
+            signal.raise_signal(signal.SIGKILL)  # Its node would take an exit's status for the script's.
+        process.script.end(status, is_orderly=False)
+
+    @functools.wraps(real_execve)
+    def execve(path: Any, argv: Any, env: Any) -> NoReturn:
+        if process.script is None:
+            real_execve(path, argv, env)
+        Recorder.set_paused(True)
+        # The program runs as a child, since this process has the session.
+        status = os.waitstatus_to_exitcode(os.waitpid(os.posix_spawn(path, argv, env), 0)[1])
+        process.script.end(status if status >= 0 else _SIGNALLED - status, is_orderly=False)
+
+    execv = functools.wraps(os.execv)(lambda path, argv: execve(path, argv, os.environ))
+    # A function is pickled by the name of the module that defines it.
+    for module in os, posix:
+        vars(module).update(_exit=exit_now, execve=execve, execv=execv)
+
+
+def _stream(descriptor: int) -> IO[str]:
+    return open(descriptor, "w", buffering=1, encoding="utf-8", errors="backslashreplace", closefd=False)
+
+
+def _execute(path: str, source: str, argv: list[str], namespace: dict[str, Any]) -> int:
+    namespace.update(__file__=path, __builtins__=builtins)
+    sys.argv = argv
+    # This machine may have no such file, or another version of it.
+    linecache.cache[path] = len(source), None, source.splitlines(keepends=True), path
+    try:
+        try:
+            exec(compile(source, path, "exec", dont_inherit=True), namespace)
+        except SystemExit:
+            raise
+        except BaseException as error:
+            _report(error)
+            return _SIGNALLED + signal.SIGINT if type(error) is KeyboardInterrupt else 1
+    except SystemExit as request:
+        if request.code is None or isinstance(request.code, int):
+            return request.code or 0
+        print(request.code, file=sys.stderr)
+        return 1
+    return 0
+
+
+def _report(error: BaseException) -> None:
+    try:
+        if sys.excepthook is not sys.__excepthook__:
+            sys.excepthook(type(error), error, error.__traceback__ and error.__traceback__.tb_next)
+            return
+    except Exception as second:
+        error = second
+    os.write(2, user_traceback(error).encode(errors="backslashreplace"))
+
+
+def _release(namespace: dict[str, Any]) -> None:
+    """The latest first, and code and constants last, so that each finaliser finds what it uses."""
+    code = types.ModuleType, types.FunctionType, types.BuiltinFunctionType, type, int, float, str
+    for name in list(reversed(namespace)):
+        if not issubclass(type(namespace.get(name)), code):
+            namespace.pop(name, None)
+    gc.collect()
+    for name in list(reversed(namespace)):
+        namespace.pop(name, None)

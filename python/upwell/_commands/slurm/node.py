@@ -1,0 +1,80 @@
+"""This machine's node."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import signal
+import subprocess
+import tempfile
+from collections.abc import Iterator
+
+from upwell import _launch
+from upwell._commands.slurm import LaunchError
+
+UPWELL = _launch.command("upwell")
+
+
+class Node:
+    def __init__(self, folder: str, flags: tuple[str, ...]) -> None:
+        self._folder, self._is_draining = folder, False
+        self._join = [flag for flag in flags if flag.startswith("--join=")]
+        self._lasting = [flag for flag in flags if flag == "--spot"]
+        self._listen: list[str] = []
+        self._start(*flags)
+
+    def _start(self, *flags: str) -> None:
+        own = [f"--dir={self._folder}", f"--machine={os.environ['SLURMD_NODENAME']}", f"--die-with={os.getpid()}"]
+        # Slurm may send SIGTERM to every process, which would crash the workers and have the node leave its script.
+        # They inherit this mask instead, and the launcher decides.
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        try:
+            self._process = subprocess.Popen(
+                [*UPWELL, "node", *own, *flags], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True
+            )
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        if endpoint := self._await_word("listens on"):
+            self._listen = [f"--listen={endpoint}"]
+
+    def founded_address(self) -> str:
+        if address := self._await_word("Address:"):
+            return address
+        raise LaunchError("the first node could not start")
+
+    def _await_word(self, label: str) -> str | None:
+        """The one after the next such label that the node prints, unless it ends first."""
+        for line in self._process.stdout or ():
+            if words := line.partition(label)[2].split():
+                return words[0].rstrip(",")
+        return None
+
+    def keep_running(self, address: str | None) -> bool:
+        """Starts it again if it has died. False once it has left in good order, or if it never could start."""
+        if self._process.poll() is None:
+            return True
+        cannot_start = not self._listen and self._process.returncode != -signal.SIGKILL
+        if self._process.returncode == 0 or self._is_draining or cannot_start:
+            return False
+        self._join = [f"--join={address}"] if address else self._join
+        self._start(*self._join, *self._listen, *self._lasting)
+        return True
+
+    def drain(self) -> None:
+        self._is_draining = True
+        self._process.send_signal(signal.SIGINT)
+
+    def kill(self) -> None:
+        self._process.kill()
+        self._process.wait()
+
+
+@contextlib.contextmanager
+def running_node(scratch: str | None, *flags: str) -> Iterator[Node]:
+    """Afterwards the node is gone, and so is its data."""
+    with tempfile.TemporaryDirectory(prefix="upwell-", dir=scratch) as folder:
+        node = Node(folder, flags)
+        try:
+            yield node
+        finally:
+            node.kill()

@@ -1,0 +1,217 @@
+"""How a function or a class gets to the workers: it is put once by each process that submits it."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import linecache
+import os
+import stat
+import sys
+import types
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from upwell import _as_ray
+from upwell._core.process import Attachment, Program, process
+from upwell._core.recording import unrecorded
+from upwell._core.serialization import VALUE_TAG, Pickler, dumps, loads, unpicklable
+from upwell._core.sources import importer, storing
+from upwell._core.sources.collecting import text_of
+from upwell._core.submission import has_handles
+from upwell._native import ObjectRef, digest, stand_in
+
+if TYPE_CHECKING:
+    from upwell._native import Incoming
+
+_REMEMBERED_PROGRAMS = 16
+
+_numbers = itertools.count()
+
+
+class Code:
+    """A user's function or class, shared by all the `.options()` made from one `@remote`."""
+
+    _fingerprint: bytes | None = None
+    _stored: dict[str, ObjectRef[Any]] | None = None
+    _is_defined_here = False
+    _number: object = None
+    reaches_actors = False
+    """It has captured a handle, or looks one up. This is known once it has a ref."""
+
+    def __init__(self, target: Any) -> None:
+        self.target = target
+        self._is_defined_here = True
+
+    def ref(self, attachment: Attachment) -> ObjectRef[Any]:
+        """Whatever the code captures is snapshotted here, at its first use in a program."""
+        session, program = attachment
+        stored = self._stored or {}
+        if (ref := stored.get(program.token)) is None:
+            try:
+                self.fingerprint()
+                origin, pickler = self._origin(), _ListingPickler()
+                # The last two are complete by the time that the pickler comes to them.
+                contents = pickler.payload((self.target, pickler.definitions, pickler.cells))
+            except Exception as error:
+                raise unpicklable(f"{name_of(self.target)}, or something that it refers to", error) from error
+            if not process.is_worker:
+                program = program._replace(sources=storing.sources_for(attachment, map(text_of, pickler.codes)))
+            payload = _parcel(contents, program, origin)
+            self.reaches_actors = has_handles(payload) or b"get_actor" in payload[2][0]
+            ref = session.put_code(payload)
+            self._stored = dict([*stored.items(), (program.token, ref)][-_REMEMBERED_PROGRAMS:])
+        return ref
+
+    def _origin(self) -> object:
+        """Tells apart definitions that pickle alike, so that a worker does not let them share what they captured."""
+        module, name = getattr(self.target, "__module__", ""), getattr(self.target, "__qualname__", "")
+        if module != "__main__" and getattr(getattr(sys.modules.get(module), name, None), "_code", None) is self:
+            return None  # Each process that imports it has the same.
+        return self._serial() or self.fingerprint()
+
+    def _serial(self) -> object:
+        """Of a definition that a worker has made, whose fingerprint is only a hash."""
+        if self._number is None and self._is_defined_here and process.is_worker and process.attachment:
+            self._number = process.attachment.session.caller_id, next(_numbers)
+        return self._number
+
+    def fingerprint(self) -> bytes:
+        """Stands for this code when a replay's submissions are compared with the first run's.
+
+        It is fixed where the code is defined and travels with it, since pickling a function again in another process
+        need not give the same bytes.
+        """
+        if self._fingerprint is None:
+            if process.is_worker:
+                self._fingerprint = digest(_FingerprintPickler().payload(self))
+            else:
+                self._fingerprint = os.urandom(16)  # A driver is never replayed.
+        return self._fingerprint
+
+    def fingerprint_in(self, attachment: Attachment) -> bytes:
+        """With the rest of what the code can see wherever it runs, but for folders, which a replay may find changed."""
+        program = attachment.program
+        environment = program.environment
+        key = (
+            sorted(environment.env_vars.items()) if environment.working_dir or environment.modules else environment.key
+        )
+        return self.fingerprint() + f"{key} {program.namespace}".encode()
+
+    def meaning(self) -> Any:
+        """What tells this code from any other in a worker, whatever else that worker has run."""
+        module, name = getattr(self.target, "__module__", ""), getattr(self.target, "__qualname__", "")
+        exported = getattr(sys.modules.get(module), name, None)
+        if exported is self.target or getattr(exported, "_code", None) is self:
+            return module, name
+        return self._fingerprint or self.target
+
+    def __getstate__(self) -> dict[str, Any]:
+        number = self._serial()
+        return {
+            "target": self.target,
+            "_fingerprint": _Numbered(self.fingerprint(), number) if number else self.fingerprint(),
+        }
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        if isinstance(state["_fingerprint"], tuple):
+            self._fingerprint, self._number = state["_fingerprint"]
+
+
+class _Numbered(NamedTuple):
+    """It has the digest of the fingerprint alone, since a replay gives the same definition another number."""
+
+    fingerprint: bytes
+    number: object
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _numbered, (stand_in(dumps(self.fingerprint)), tuple(self))
+
+
+def _numbered(_stand_in: bytes, fields: tuple[bytes, object]) -> _Numbered:
+    return _Numbered(*fields)
+
+
+class _FingerprintPickler(Pickler):
+    """Its pickles are hashed, and never loaded."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is Code:
+            return Code, (), [obj.meaning()]
+        reduced = super().reducer_override(obj)
+        if isinstance(obj, type) and reduced is not NotImplemented and len(reduced) > 2:
+            # cloudpickle gives each class that it pickles by value a random ID, as the last argument but one.
+            make, arguments, *rest = reduced
+            return make, arguments[:-2], *rest
+        return reduced
+
+
+class _ListingPickler(Pickler):
+    def __init__(self) -> None:
+        super().__init__()
+        self.definitions: list[Any] = []
+        """The classes and functions that go by value."""
+        self.cells: dict[str, Any] = {}
+        """Source that is in no file, such as a notebook's, as `linecache` has it."""
+        self.codes: list[types.CodeType] = []
+
+    def reducer_override(self, obj: Any) -> Any:
+        reduced = super().reducer_override(obj)
+        if isinstance(obj, type | types.FunctionType) and reduced is not NotImplemented and len(reduced) > 2:
+            self.definitions.append(obj)
+        if type(obj) is types.CodeType:
+            self.codes.append(obj)
+            source = linecache.cache.get(obj.co_filename)
+            if _is_only_in_memory(source) and obj.co_filename not in importer.loaded:
+                self.cells[obj.co_filename] = source
+        return reduced
+
+
+def _is_only_in_memory(source: Any) -> bool:
+    return source is not None and len(source) > 1 and source[1] is None  # It has no time of modification.
+
+
+class Parcel(NamedTuple):
+    """Code as it is stored. The program and the path can be read first, since unpickling the rest may import."""
+
+    program: Program
+    path: list[str]
+    contents: Any
+
+    @staticmethod
+    def of(payload: Incoming) -> Parcel:
+        program, path, owners, *_ = loads(payload)
+        # This machine may have lacked a folder under /tmp, and anybody may have made it since.
+        path = [entry for entry in path if planters(entry) <= {os.geteuid(), *owners}]
+        assert isinstance(payload, tuple)
+        stream, *buffers = payload[2]
+        return Parcel(program, _as_ray.localised(path), (VALUE_TAG, stream, buffers))
+
+    def unpack(self) -> tuple[Any, list[Any]]:
+        """The function or class, and every class and function that came with it by value."""
+        target, definitions, cells = loads(self.contents)
+        linecache.cache.update(cells)  # For tracebacks.
+        return target, definitions
+
+
+def _parcel(contents: Any, program: Program, origin: object) -> Any:
+    _, pieces, buffers, refs = contents
+    path = [os.path.abspath(entry) for entry in sys.path]
+    _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(planters, path))), origin))
+    return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]
+
+
+@unrecorded()
+def planters(entry: str) -> set[int]:
+    """The users, but for root, who own a part of this path that lies in a folder where all may write."""
+    owners = set()
+    while (parent := os.path.dirname(entry)) != entry:
+        with contextlib.suppress(OSError):
+            if os.stat(parent).st_mode & stat.S_IWOTH:
+                owners.add(os.lstat(entry).st_uid)
+        entry = parent
+    return owners - {0}
+
+
+def name_of(target: Any) -> str:
+    return getattr(target, "__name__", type(target).__name__)

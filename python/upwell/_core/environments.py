@@ -1,0 +1,150 @@
+"""`runtime_env`: variables, a working directory and modules, which travel with code and are inherited with it."""
+
+from __future__ import annotations
+
+import os
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+from upwell._core.process import Attachment, Environment, Package, Program, process
+from upwell._core.recording import recall, record, replayed, site_of, unrecorded
+from upwell._core.serialization import dumps
+from upwell._core.sources import importer
+from upwell._native import Recorder, digest
+
+# `config` holds time limits for installers, of which there are none.
+_SUPPORTED = ("env_vars", "working_dir", "py_modules", "excludes", "config")
+
+uploaded: dict[tuple[Any, ...], Package] = {}
+"""By program, path and manner."""
+
+
+def check(keyword: str, runtime_env: Any) -> None:
+    if not isinstance(runtime_env, dict):
+        raise TypeError(f"The type of keyword '{keyword}' must be dict, but received type {type(runtime_env)}.")
+    given = {key: value for key, value in runtime_env.items() if value is not None}
+    if lacking := [str(key) for key, value in given.items() if value and key not in _SUPPORTED]:
+        raise NotImplementedError(f"Upwell does not support {', '.join(lacking)} in runtime_env.")
+    variables = given.get("env_vars", {})
+    if not isinstance(variables, dict) or not all(isinstance(text, str) for pair in variables.items() for text in pair):
+        raise TypeError(f"runtime_env['env_vars'] must be of type Dict[str, str], and {variables!r} is not.")
+    if not isinstance(given.get("working_dir", ""), str | os.PathLike):
+        raise TypeError(f"`working_dir` must be a string, got {type(given['working_dir'])}.")
+    for key, kinds in ("py_modules", (str, os.PathLike, ModuleType)), ("excludes", (str,)):
+        entries = given.get(key, [])
+        if not isinstance(entries, list) or not all(isinstance(entry, kinds) for entry in entries):
+            raise TypeError(f"`{key}` must be a list of strings, got {entries!r}.")
+
+
+def extend(parent: Environment, runtime_env: dict[str, Any], attachment: Attachment) -> Environment:
+    """Variables are merged by name. Whatever else is given replaces the parent's."""
+    working_dir, modules = parent.working_dir, parent.modules
+    excludes = tuple(runtime_env.get("excludes") or ())
+    inherited = {package.uri: package for package in (working_dir, *modules) if package}
+
+    def upload(source: Any, is_module: bool) -> Package:
+        return inherited.get(source) or _upload(source, is_module, excludes, attachment)
+
+    if runtime_env.get("working_dir"):
+        working_dir = upload(runtime_env["working_dir"], is_module=False)
+    if runtime_env.get("py_modules"):
+        modules = tuple(upload(source, is_module=True) for source in runtime_env["py_modules"])
+    extended = Environment(parent.key, parent.env_vars | (runtime_env.get("env_vars") or {}), working_dir, modules)
+    if extended == parent:
+        return parent
+    return extended._replace(key=_key_of(sorted(extended.describe().items())))
+
+
+def tenant_of(program: Program) -> tuple[int, int]:
+    """Which workers may run the program's code: those that have run no other's, and were started with its variables."""
+    variables = program.environment.env_vars
+    traits = program.job, program.environment.key, program.mark, program.cores  # Libraries count their cores once.
+    tenant = _key_of((*traits, program.edition) if program.edition else traits)
+    return tenant, _key_of(sorted(variables.items())) if variables else 0
+
+
+def _key_of(value: object) -> int:
+    return int.from_bytes(digest(dumps(repr(value)))[:8], "little") or 1
+
+
+def store(archive: bytes | str, attachment: Attachment) -> Package:
+    payload = dumps(archive)
+    return Package(digest(payload).hex(), attachment.session.put_code(payload))
+
+
+def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment: Attachment) -> Package:
+    """Files are read once in a program, when they are first named."""
+    from upwell._core import archives  # Its imports are slow, and few programs need them.
+
+    path, job, sent = archives.path_of(source), attachment.program.job, None
+    if process.is_script:
+        path, sent = _as_submitted(path, source, is_module, excludes, attachment.program)
+    if not replayed(site_of("runtime_env", str(path)), lambda: bool(sent) or path.exists()):
+        raise ValueError(f"runtime_env names {path}, which must be an existing directory or file, and is not.")
+    for stale in [key for key in list(uploaded) if key[0] != job]:
+        uploaded.pop(stale, None)
+    key = job, path, is_module, excludes
+    if key not in uploaded:
+        site = site_of("archive", str(path), is_module, excludes)
+        if (archive := _past_archive(site)) is None:
+            if sent:
+                return sent
+            if not path.exists():
+                # It was there in the run that is being replayed, whose calls keep their files. Any new one is told.
+                return store(f"{path} was gone when the code that names it was run again after a failure.", attachment)
+            archive = archives.build(path, is_module, excludes, _read)
+            _record_archive(site, archive)
+        uploaded[key] = store(archive, attachment)
+    return uploaded[key]
+
+
+def _as_submitted(
+    path: Path, source: Any, is_module: bool, excludes: tuple[str, ...], program: Program
+) -> tuple[Path, Package | None]:
+    """What a submitted script means by this path, and the submitter's files if this machine has others there."""
+    from upwell._core.archives import place_of
+    from upwell._worker.replay import made
+
+    if process.stray_directory == os.getcwd() and not made.is_recent(str(path)):
+        is_relative = isinstance(source, str | os.PathLike) and not os.path.isabs(os.path.expanduser(source))
+        if is_relative or path == Path.cwd():
+            path = Path(os.path.abspath(os.path.join(program.directory, os.path.relpath(path))))
+    with unrecorded():
+        place = program.submitter and program.submitter.places.get(str(path))
+        if not program.submitter or place is None or place == place_of(str(path)):
+            return path, None
+    sent = program.submitter.packages.get((str(path), is_module, excludes))
+    if sent is None and not Recorder.is_replaying():
+        raise ValueError(
+            f"runtime_env names {path}, and the node that runs this script does not have the submitter's folder there. "
+            'To have it sent with the script, spell it out, as in {"working_dir": "."}. It must be within the limit '
+            "of size."
+        )
+    return path, sent
+
+
+def _read(file: Path) -> bytes:
+    """A submitted script may begin long after it was submitted."""
+    if process.is_script:
+        from upwell._worker.replay import made
+
+        if not made.is_recent(str(file)) and (source := importer.kept_source(str(file))) is not None:
+            return source
+    return file.read_bytes()
+
+
+def _past_archive(site: int) -> bytes | None:
+    if not Recorder.is_recording() or not (past := recall(site)):
+        return None
+    from upwell._worker.replay import outside
+
+    return outside.fetch(past[0])
+
+
+def _record_archive(site: int, archive: bytes) -> None:
+    if Recorder.is_recording():
+        from upwell._worker.replay import outside
+
+        record(site, outside.keep(archive, is_file=True))
+        Recorder.save()  # The folder may be edited long before the step's next call.

@@ -1,0 +1,238 @@
+"""What this process is part of, and what each of its threads is running."""
+
+from __future__ import annotations
+
+import os
+import threading
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
+
+from upwell import _native
+
+if TYPE_CHECKING:
+    from collections import Counter
+    from collections.abc import Callable
+    from types import FrameType
+
+    from upwell._commands.script import Script
+    from upwell._native import ObjectRef, Run, Session
+    from upwell._worker.run.actors import HostedActor
+    from upwell.util._feasibility import Bundle
+
+
+class Package(NamedTuple):
+    """Files from a `runtime_env`. They are a value like any other, which the code that needs them holds."""
+
+    digest: str
+    archive: ObjectRef[bytes]
+
+    @property
+    def uri(self) -> str:
+        return f"upwell://{self.digest}.zip"
+
+
+class Sources(NamedTuple):
+    """The program's own modules: see `_sources`."""
+
+    layers: tuple[Package, ...]
+    since: float
+    """When the first were read, by the clock."""
+    driver: str
+
+
+class Environment(NamedTuple):
+    key: int
+    """0 for the driver's own, and otherwise a hash of the rest."""
+    env_vars: dict[str, str]
+    working_dir: Package | None = None
+    modules: tuple[Package, ...] = ()
+
+    def describe(self) -> dict[str, Any]:
+        """As a `runtime_env`."""
+        fields = {
+            "env_vars": dict(sorted(self.env_vars.items())),
+            "working_dir": self.working_dir and self.working_dir.uri,
+            "py_modules": [package.uri for package in self.modules],
+        }
+        return {name: value for name, value in fields.items() if value}
+
+
+class Submitter(NamedTuple):
+    """What a submitted script cannot be sure to find on its own machine."""
+
+    packages: dict[tuple[str, bool, tuple[str, ...]], Package]
+    """For the `runtime_env`s that its source spells out: by path, whether that is a module, and what is excluded."""
+    places: dict[str, object]
+    """Where each of those paths led, and the submitter's directory, as `_archives.place_of` has it."""
+
+
+class Membership(NamedTuple):
+    """The placement group that a job runs in. The job holds it, so this need not."""
+
+    id: bytes
+    listing: tuple[list[dict[str, float]], str, str, list[Bundle]]
+    captures: bool
+
+
+class Program(NamedTuple):
+    """One `init()` of one driver, and what a task or an actor inherits from whoever made it. It travels with code."""
+
+    job: str
+    """Random, since the IDs of an embedded cluster are the same on every run."""
+    namespace: str
+    directory: str
+    environment: Environment
+    group: Membership | None = None
+    cores: int = 1
+    """How many threads a numerical library should start."""
+    on_divergence: str | None = None
+    """For the functions and classes that do not say."""
+    is_pinned: bool = False
+    """The job may run on one node only."""
+    token: str = ""
+    """Tells this from any other, and is the same on a replay."""
+    directory_owners: tuple[int, ...] = ()
+    """Of `directory` on the driver's machine, as `_code.planters` has them."""
+    mark: int = 0
+    """Of the submitted job whose stop ends this work: see `_marks`. What is detached has none."""
+    sources: Sources | None = None
+    """A driver adds them as it stores code."""
+    edition: int = 0
+    """How often its driver has reloaded a module that had changed."""
+    submitter: Submitter | None = None
+    has_blas_threads: bool = False
+    """A program of the first release computed on one, and its replays must give the same sums."""
+    base: str = ""
+    """Its driver's versions of what every worker begins with. Only results that those have made are left to lineage."""
+
+    def changed(self, **fields: Any) -> Program:
+        job, namespace, _, environment, group, cores, on_divergence, is_pinned, *_ = program = self._replace(**fields)
+        seat = group and (group.id, group.captures)
+        traits = job, namespace, environment.key, cores, on_divergence, is_pinned, seat, program.mark
+        return program._replace(token=repr((*traits, program.edition) if program.edition else traits))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A program of the first release may still have workers of that release, which were restored from images."""
+        is_new = self.sources or self.submitter or self.edition or self.has_blas_threads
+        return Program, tuple(self) if is_new else self[: self._fields.index("sources")]
+
+    def refs(self) -> list[ObjectRef[Any]]:
+        """Those of its files."""
+        layers, sent = self.sources.layers if self.sources else (), self.submitter.packages if self.submitter else {}
+        packages = self.environment.working_dir, *self.environment.modules, *layers, *sent.values()
+        return [package.archive for package in packages if package]
+
+
+class Attachment(NamedTuple):
+    session: Session
+    program: Program
+
+
+class SnapshotHook(Protocol):
+    """A part of a worker that has something which an image of its process cannot hold."""
+
+    def before_snapshot(self) -> list[int]:
+        """Returns the descriptors that it will replace in a restored process."""
+
+    def after_snapshot(self, *, is_restored: bool) -> None: ...
+
+
+class Engine:
+    """The classes that go with a session. The debugging mode has its own."""
+
+    Recipe = _native.Recipe
+    Caller = _native.Caller
+    Performer = _native.Performer
+
+
+class Process:
+    engine = Engine
+
+    def __init__(self) -> None:
+        self.parents: tuple[str, Program] | None = None
+        """The address and the program of the process that this was forked from, if that was connected."""
+        self.forget()
+
+    @property
+    def is_script(self) -> bool:
+        return self.script is not None
+
+    def forget(self) -> None:
+        self.attachment: Attachment | None = None
+        self.address: str | None = None
+        """A driver's."""
+        self.is_worker = False
+        self.script: Script | None = None
+        """The submitted one that this worker runs, whose `init()` finds it connected already."""
+        self.has_shut_down = False
+        """That script has called `shutdown()`, though its worker stays connected."""
+        self.leftovers: list[Callable[[], None]] = []
+        """Each ends something that the script has made, and that its next `init()` must not find in the way."""
+        self.task: tuple[str, str, int | None] | None = None
+        """The name, the driver and the `max_retries` of the latest, for the sake of its other threads."""
+        self.actor: HostedActor | None = None
+        self.cuts_tried = 0
+        self.stopped_s = 0.0
+        """For how long cuts have kept its threads from running."""
+        self.end_cuts: Callable[[], None] = lambda: None
+        self.begin_turns: Callable[[FrameType], Any] | None = None
+        """If an actor's own code is behind that frame, it takes turns from now on, and this gives the strand."""
+        self.stray_directory: str | None = None
+        """The node's own, in which a worker has stayed since this machine lacks its program's."""
+        self.gpu_ids: list[int | str] = []
+        self.snapshot_hooks: list[SnapshotHook] = []
+
+
+class Thread(threading.local):
+    """Set while a worker's thread runs a step. Other threads go by the process."""
+
+    attachment: Attachment | None = None
+    run: Run | None = None
+    label = ""
+    function: Any = None
+    classes_named: Counter[str] | None = None
+
+
+process = Process()
+thread = Thread()
+
+
+def attached() -> Attachment:
+    """The calling thread's session and program. The first use in a driver connects."""
+    return thread.attachment or process.attachment or _attach()
+
+
+def _attach() -> Attachment:
+    from upwell._driver.connection import init_at_first_use  # It imports this module.
+
+    init_at_first_use()
+    return attached()
+
+
+class _Forking(threading.local):
+    loans: object = None
+    """While the child has this, the arrays that it inherits stay where they are in the node's memory."""
+
+
+_forking = _Forking()
+_inherited: list[object] = []
+
+
+def _before_fork() -> None:
+    if process.attachment:
+        _forking.loans = process.attachment.session.lend_to_child()
+
+
+def _after_fork() -> None:
+    _forking.loans = None
+
+
+def _forget_parent() -> None:
+    if attachment := thread.attachment or process.attachment:
+        process.parents = process.address or f"unix:{os.environ.get('UPWELL_SOCKET')}", attachment.program
+    _inherited.append(_forking.loans)
+    process.forget()
+    vars(thread).clear()
+
+
+os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_forget_parent)

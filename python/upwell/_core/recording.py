@@ -1,0 +1,160 @@
+"""Records what a task or a call reads from outside itself, so that a replay is given the same.
+
+Inputs are kept by *site*: a number for a place in the code and for what is read there, the same in every process.
+"""
+
+from __future__ import annotations
+
+import copy
+import functools
+import hashlib
+import pickle
+import sys
+import threading
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any, ParamSpec, TypeVar, cast
+
+from upwell._core.process import process, thread
+from upwell._native import Noise, Recorder
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+told: dict[tuple[str, Any], Any] = {}
+"""Where this task or actor has been told that it runs, now or before it was recovered, by kind and by value."""
+
+
+def unrecorded(*, saves: bool | None = None) -> _Unrecorded:
+    """Keeps what this thread reads from clocks, entropy and files out of the cluster's log. It is also a decorator.
+
+    A replay reads those afresh. In case they decide a call, an item or a reply, an actor's process is saved with that.
+    So is a task's, but encrypted by a key that no disk has if it has read anything here but clocks, since that may be
+    a secret. `saves=True` says that it is none. `saves=False` spares the cost for what decides nothing.
+    """
+    is_engines = sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.")
+    return _Unrecorded() if is_engines else _UsersUnrecorded(saves)
+
+
+class _Pause(threading.local):
+    hides_noise = False
+    """The innermost `unrecorded` is an actor's own."""
+
+
+pause = _Pause()
+after_pause: list[Callable[[], None]] = []
+"""Each is called as an actor's own outermost `unrecorded` ends."""
+step_with_unrecorded: bytes | None = None
+"""The last that has read something which a replay reads afresh."""
+
+
+def note_unrecorded(step: bytes) -> None:
+    global step_with_unrecorded
+    step_with_unrecorded = step
+    Noise.note()
+
+
+class _Unrecorded:
+    """Not a generator, which would keep a function that it decorates from being pickled."""
+
+    _is_users = False
+
+    def __enter__(self) -> None:
+        hides_noise = self._is_users and process.actor is not None and not process.is_script
+        self._before = Recorder.set_paused(True), Noise.set_ignored(not hides_noise), pause.hides_noise
+        pause.hides_noise = hides_noise
+
+    def __exit__(self, *_: object) -> None:
+        was_paused, was_ignored, pause.hides_noise = self._before
+        Recorder.set_paused(was_paused)
+        Noise.set_ignored(was_ignored)
+
+    def __call__(self, function: Callable[P, T]) -> Callable[P, T]:
+        @functools.wraps(function)
+        def call(*args: P.args, **keywords: P.kwargs) -> T:
+            with copy.copy(self):
+                return function(*args, **keywords)
+
+        return call
+
+
+class _UsersUnrecorded(_Unrecorded):
+    _is_users = True
+    _saves: bool | None = None
+    """The first release's pickles lack it."""
+
+    def __init__(self, saves: bool | None = None) -> None:
+        self._saves = saves
+
+    def __enter__(self) -> None:
+        self._step = branch.step if (branch := Recorder.branch()) else thread.run and thread.run.id
+        Recorder.note_unrecorded()
+        if self._step and self._saves is not False:
+            note_unrecorded(self._step)
+        super().__enter__()
+        if self._step and not self._saves:
+            Noise.watch_for_secrets(True)
+
+    def __exit__(self, *_: object) -> None:
+        if self._step and not self._saves:
+            Noise.watch_for_secrets(False)
+        if self._saves is not False:
+            Noise.note()
+        super().__exit__()
+        for listener in () if pause.hides_noise else after_pause:
+            listener()
+
+
+class Excuse:
+    """How much of what a thread does the net leaves unnoted. A stand-in for a module's function has `INPUTS`."""
+
+    NONE, INPUTS, LOADING, ALL = range(4)
+
+
+def excused(function: Callable[P, T], excuse: int = Excuse.ALL) -> Callable[P, T]:
+    """For the engine's own work, and for a stand-in that records all that it does. The net notes none of its calls."""
+    return cast("Callable[P, T]", Noise.excused(function, excuse))
+
+
+def with_excused_methods(cls: type[T]) -> type[T]:
+    """Those that others call."""
+    for name, method in list(vars(cls).items()):
+        if isinstance(method, FunctionType) and (name == "__init__" or not name.startswith("_")):
+            setattr(cls, name, excused(method))
+    return cls
+
+
+def site_of(*parts: object) -> int:
+    return int.from_bytes(hashlib.blake2b(repr(parts).encode(), digest_size=8).digest(), "little")
+
+
+def recall(site: int) -> tuple[Any] | None:
+    entry = Recorder.recall(site)
+    return None if entry is None else (pickle.loads(entry),)
+
+
+def record(site: int, value: T) -> T:
+    Recorder.record(site, pickle.dumps(value))
+    return value
+
+
+def replayed(site: int, read: Callable[[], T]) -> T:
+    """What `read` gave at this point of an earlier attempt, or else what it gives now."""
+    if not Recorder.is_recording():
+        return read()
+    past = recall(site)
+    return past[0] if past else record(site, read())
+
+
+def locate(kind: str, site: int, ask: Callable[[], T]) -> T:
+    """As `replayed`, for a PID or the like."""
+    if not Recorder.is_recording():
+        return ask()
+    location = replayed(site, ask)
+    known: T = told.setdefault((kind, location), location)
+    return known
+
+
+def is_own(kind: str, location: str) -> bool:
+    """Whether this very string came from `locate`, and so means "here". An equal one means what it says."""
+    return told.get((kind, location)) is location

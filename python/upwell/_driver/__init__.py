@@ -1,0 +1,1 @@
+"""A driver's side: connecting to a cluster or starting one, and showing what happens there."""

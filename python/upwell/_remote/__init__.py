@@ -1,0 +1,1 @@
+"""What `@remote` is built from: options, placement, and how an actor's methods are described and called."""

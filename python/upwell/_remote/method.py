@@ -1,0 +1,113 @@
+"""How an actor is called."""
+
+from __future__ import annotations
+
+import copy
+import functools
+import threading
+from collections.abc import Callable, Iterable
+from typing import Any, NoReturn
+
+from upwell._core.generators import ObjectRefGenerator
+from upwell._core.process import attached, process
+from upwell._core.sources import storing, writes
+from upwell._core.submission import Remote, pack, subject_of, submit_many
+from upwell._core.weak import WeakRef, strong
+from upwell._native import ObjectRef, Recipe
+from upwell._remote import extras, option_parsing
+from upwell._remote.interface import Method
+from upwell.exceptions import PendingCallsLimitExceeded
+
+
+class ActorMethod(Remote):
+    """One method of one actor. It does not refer to the handle that caches it, so a dropped handle goes at once."""
+
+    __module__ = "upwell.actor"
+
+    def __init__(
+        self,
+        actor: ObjectRef[Any] | WeakRef,
+        name: str,
+        method: Method,
+        actor_options: option_parsing.Options,
+        deterministic: bool,
+    ) -> None:
+        self._actor = actor
+        self._name = name
+        self._method = method
+        self._actor_options = actor_options
+        self._deterministic = deterministic
+
+    @functools.cached_property
+    def _recipe(self) -> Recipe | None:
+        """A recipe holds its actor, so none is kept for a handle that must not."""
+        return None if isinstance(self._actor, WeakRef) else self._make_recipe()
+
+    def _make_recipe(self) -> Recipe:
+        _, options, is_generator = self._method
+        recipe = process.engine.Recipe.call(
+            self._name, strong(self._actor), self._deterministic, extras.returns_of(options, is_generator)
+        )
+        is_plain = not (options or is_generator or self._actor_options)
+        return recipe if is_plain else extras.for_call(recipe, options, self._actor_options, is_generator)
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> Any:
+        """As for a task. One caller's calls to one actor take effect exactly once, in the order submitted."""
+        self._method.signature.check(args, kwargs)
+        payload, needs = pack(self._name, args, kwargs)
+        subject = subject_of((*args, *kwargs.values())) if process.is_worker else None
+        if writes.named:
+            storing.note_writes_of_commands()
+        return attached().session.submit(self._recipe or self._make_recipe(), payload, needs, subject)
+
+    def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
+        """Like `map(method.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""
+        return submit_many(self.remote, iterables, kwargs)
+
+    def options(self, **options: Any) -> ActorMethod:
+        """The same method with another `num_returns`, `concurrency_group`, `max_task_retries` or `retry_exceptions`."""
+        changed = copy.copy(self)
+        merged = extras.portable(option_parsing.METHOD.merge(self._method.options, options))
+        changed._method = self._method._replace(options=merged)
+        return changed
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
+        name = self._name
+        raise TypeError(f"Actor methods cannot be called directly. Instead of '{name}()', try '{name}.remote()'.")
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).copy().items() if name != "_recipe"}
+
+
+class PendingCalls:
+    """The unfinished calls that were made through one handle, for `max_pending_calls`."""
+
+    def __init__(self, limit: int) -> None:
+        self._limit = limit
+        self._refs: list[ObjectRef[Any]] = []
+        self._lock = threading.Lock()
+
+    def admit(self, name: str, submit: Callable[[], Any]) -> Any:
+        with self._lock:
+            if len(self._refs) >= self._limit:
+                _, self._refs = attached().session.wait(self._refs, len(self._refs), 0)
+            if len(self._refs) >= self._limit:
+                raise PendingCallsLimitExceeded(
+                    f"{name} was not submitted, because max_pending_calls={self._limit} calls are unfinished."
+                )
+            made = submit()
+            ref = made.completed() if isinstance(made, ObjectRefGenerator) else made
+            self._refs += ref[:1] if isinstance(ref, list) else filter(None, [ref])
+            return made
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return PendingCalls, (self._limit,)
+
+
+class LimitedMethod(ActorMethod):
+    def __init__(self, pending: PendingCalls, *parts: Any) -> None:
+        super().__init__(*parts)
+        self._pending = pending
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> Any:
+        return self._pending.admit(self._name, functools.partial(super().remote, *args, **kwargs))

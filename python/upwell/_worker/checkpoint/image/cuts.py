@@ -1,0 +1,487 @@
+"""Sends a *cut* of the whole process with each batch of its outputs, so that nothing which was shown is run again.
+
+A cut finds the other threads wherever they are. The first is an image, and the later ones are deltas. The job's history
+is logged as ever. A replay of that does better than a cut by a connection, or by a change to the outside that is under
+way. So such a cut is kept *in reserve*, for the case that the replay differs.
+"""
+
+from __future__ import annotations
+
+import _thread
+import contextlib
+import functools
+import mmap
+import os
+import pickle
+import posix
+import signal
+import sys
+import time
+import traceback
+from collections.abc import Callable, Collection, Iterator
+from typing import TYPE_CHECKING, Any
+
+from upwell import _native
+from upwell._core import recording
+from upwell._core.process import attached, process, thread
+from upwell._core.recording import unrecorded
+from upwell._native import ChildChanges, CoveredChanges, Cutter, Gate, Noise, Performer, Resumed, SessionLost
+from upwell._worker.checkpoint import own_files
+from upwell._worker.checkpoint.image import (
+    headers,
+    memory,
+    references,
+    restoring,
+    sealing,
+    signals,
+    strays,
+    substitutes,
+)
+from upwell._worker.checkpoint.image.held_files import HeldFiles
+from upwell._worker.checkpoint.image.obstacles import Obstacles
+from upwell._worker.checkpoint.image.servers import Servers
+from upwell._worker.checkpoint.image.writing import CHAIN_TAG, Declined, Header
+from upwell._worker.effects import nondeterminism
+from upwell._worker.effects.files import maps
+from upwell._worker.effects.identity import locations
+from upwell._worker.effects.processes.leftovers import Forks
+from upwell._worker.replay import made, outside, unwinding
+from upwell._worker.replay.contents import NO_STEP
+
+if TYPE_CHECKING:
+    from upwell._core.process import Attachment, SnapshotHook
+    from upwell._native import Run, Session
+
+THREAD_NAME = "upwell-cuts"
+"""As the kernel shows it. Only a process that has had to take cuts has this thread."""
+
+_REST_RATIO, _MAX_RUN_S = 2, 0.25
+"""Between two cuts, steps may run for so many times as long as one takes, within a limit."""
+_RETRIES, _PASSING_RETRIES = 8, 64
+"""Outputs wait for so many, since most of what is in the way is gone in a moment, and for more if it is sure to be."""
+_FAILING_SHARE = 0.05
+"""Of the time, which may go on cuts that fail while no output waits for one."""
+_LEAST_REST_S, _MAX_REST_S = 0.002, 10.0
+_LEAST_CHAIN_BYTES = 16 << 20
+_MAX_LINKS = 4000
+"""A chain gets a new base once it is as large as that, or so long that it takes a second to restore."""
+_MAX_FIRST_DELTA_BYTES = 4 << 20
+"""Beyond that, the next task has a base of its own."""
+_NOT_KEPT = "its node has not kept the last one"
+_SHIM_PACKAGES = "upwell._worker.replay.", "upwell._worker.effects.", "upwell._worker.concurrency."
+_RUNNERS = "input_streams", "completions", "forks", "wakeups", "parallel", "pools"
+"""These stand-ins are beneath the user's code, and not in the middle of a change."""
+
+
+class _LeftToHistory(Declined):
+    """To try again at once would be in vain."""
+
+
+class _NotKept(_LeftToHistory):
+    """Its node had more for it to replay, or no room for an optional one. If that recurs, its replay has differed."""
+
+
+class Cuts:
+    _held: HeldFiles
+
+    def __init__(self, session: Session, obstacle: Callable[[], str | None], at_rest: Collection[SnapshotHook]) -> None:
+        """The hooks `at_rest` are only for a process whose threads all wait. What they would see to is declined."""
+        self.gate = Gate(session)
+        self.ident = 0
+        """Of the thread that takes them, once there is one."""
+        self._session, self._obstacle, self._at_rest = session, obstacle, at_rest
+        self._lock = _thread.allocate_lock()
+        """Held for a cut, and for as long as an ordinary image is under way."""
+        self._is_paused = False
+        self.task: Run | None = None
+        """The one that is running."""
+        self._attachment: Attachment | None = None
+        """Of the job whose outputs wait for cuts."""
+        self._cutter, self._forks = Cutter(), Forks()
+        self._servers: Servers | None = None
+        self._bases = references.ChainBases(session)
+        self._base = self._reference = b""
+        self._base_bytes = self._links = 0
+        self._pause_s = 0.0
+        self._requirements = b""
+        self._header: Header | None = None
+        """The last that was sent. A delta has one only if that has changed."""
+        self._changes = 0
+        """How many there had been when no thread was last found in the middle of one."""
+        self._followed = 0
+        """How many there had been when a cut last found one there."""
+        self._is_needed = self._is_reserve = False
+        self._is_optional = True
+        self._obstacles = Obstacles()
+        self.is_refused = False
+        """The last that was tried."""
+        strays.close_in_forks(self._lock, lambda: self._attachment)
+        process.end_cuts = self.end_script
+        maps.has_cuts = self.cover_outputs
+
+    def begin(self, *, is_needed: bool = False, is_precaution: bool = False) -> None:
+        """From now on the outputs of this process's job wait for cuts, if it may have any. Unless that `is_needed`,
+        a task that has read clocks in `unrecorded` keeps them in reserve. One that has read more always does.
+
+        For as long as it is only a precaution, the job does without them on disks that are nearly full.
+        """
+        self._is_optional &= is_precaution
+        self._is_needed |= is_needed
+        if self._attachment is None and self._is_allowed():
+            self._attachment = attached()
+            if not Noise.has_net():
+                self._servers = self._servers or Servers(self._cover)
+            self.ident = self.ident or _thread.start_new_thread(self._serve, ())
+            self.gate.arm()
+
+    def cover_outputs(self) -> bool:
+        return self._attachment is not None and not self.is_refused and not process.is_script
+
+    def can_be_had(self) -> bool:
+        """It takes one to find out."""
+        if self._attachment is not None:
+            self.gate.wish_for_cut()
+            self.gate.settle(is_thorough=True)
+        return self.cover_outputs()
+
+    def take_now(self) -> None:
+        """For a thread that has come to the end of a change."""
+        self.begin(is_needed=True)
+        with unrecorded():
+            self.gate.cover(True)
+
+    def begin_for_changes(self) -> bool | None:
+        """Ahead of a change to a file that no tape has. Returns whether a cut may go ahead of that."""
+        if process.is_script:
+            return False
+        if not (self.task and self.task.max_retries == 0):
+            self.begin(is_needed=True, is_precaution=True)
+        return self._attachment is not None if self.task or hasattr(process.actor, "settings") else None
+
+    def _cover(self, waits: bool) -> None:
+        if self._attachment is not None:
+            with unrecorded():
+                self.gate.cover(waits)
+
+    def _is_allowed(self) -> bool:
+        if self._obstacle() or (process.script and not process.script.may_have_cuts()):
+            return False
+        if process.actor:
+            return process.actor.may_have_cuts()
+        return self.task is not None and not self.task.deterministic
+
+    def end_task(self) -> None:
+        """Its result needs no cut."""
+        if self._attachment is not None:
+            CoveredChanges.await_appends()
+            self.gate.settle()
+            with self._lock:
+                self._attachment, self._links = None, 0
+                self._cutter.end()
+        self.task, self._is_needed, self._is_optional = None, False, True
+
+    def end_script(self) -> None:
+        """The thread that takes them ends with the interpreter."""
+        self.end_task()
+        self.gate.open()
+
+    @contextlib.contextmanager
+    def spare_cutter(self) -> Iterator[Cutter | None]:
+        """A process has only one. Its snapshots may use that while its outputs wait for no cuts."""
+        with self._lock if self._attachment is None else contextlib.nullcontext():
+            yield self._cutter if self._attachment is None else None
+
+    def pause(self) -> None:
+        """Ahead of an ordinary image, whose writer no cut could hold. Outputs wait until `carry_on`."""
+        if self._attachment is not None:
+            CoveredChanges.await_appends()
+            self.gate.settle(is_thorough=True)
+            self._lock.acquire()
+            self._is_paused = True
+
+    def carry_on(self) -> None:
+        if self._is_paused:
+            self._is_paused = False
+            self._lock.release()
+
+    def begin_again(self) -> None:
+        """This process has come back from an ordinary image, with a new session."""
+        self._changes = -1
+        self._arm_again()
+
+    def _arm_again(self) -> None:
+        if self._attachment is not None:
+            self.gate.arm()
+
+    def _serve(self) -> None:
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
+        Performer(self._session).act_for(NO_STEP)
+        failures, delay_s, lasting, rests_until_s = 0, 0.0, "", 0.0
+        with unrecorded(), contextlib.suppress(SessionLost):
+            _name_thread()
+            while True:
+                has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S), delay_s)
+                self._pause_s, began_s = 0.0, time.thread_time()
+                if self.gate.pass_repeat():
+                    lasting, rests_until_s = "", 0
+                    continue
+                self._is_optional &= not Noise.has_served()
+                if (self._is_optional or lasting == _NOT_KEPT) and time.monotonic() < rests_until_s:
+                    self._leave_to_history()
+                    continue
+                with self._lock:
+                    refusal = self._try_cut(has_chain)
+                self.is_refused, failures = refusal is not None, failures + 1
+                if refusal is None:
+                    failures, delay_s, lasting = 0, 0.0, ""
+                elif failures <= _retries_after(refusal) and str(refusal) != lasting:
+                    time.sleep(_LEAST_REST_S * failures)
+                elif isinstance(refusal, _native.SnapshotDeclined) and not self._obstacles.are_lasting:
+                    failures, self._obstacles.are_lasting = 0, True
+                else:
+                    cost_s = self._pause_s + max(time.thread_time() - began_s, 0)
+                    delay_s = min(cost_s / _FAILING_SHARE, _MAX_REST_S)
+                    rests_until_s = time.monotonic() + delay_s if str(refusal) == lasting else 0
+                    failures, lasting = 0, str(refusal)
+                    if not isinstance(refusal, _NotKept):
+                        self._leave_to_history()
+
+    def _leave_to_history(self) -> None:
+        self.gate.open()
+        self._arm_again()
+
+    def _try_cut(self, has_chain: bool) -> Exception | None:
+        try:
+            thread.attachment, thread.run = self._attachment, self.task
+            self._held = HeldFiles()
+            self._cut(has_chain)
+            return None
+        except SessionLost:
+            raise
+        except Exception as reason:
+            self.gate.give_up()
+            nondeterminism.trace(f"No cut: {reason}")
+            return reason.with_traceback(None)
+        finally:
+            HeldFiles.end()
+            thread.attachment = thread.run = None
+
+    def _check_leave(self) -> None:
+        """Also once it has been taken, since the other threads have run on in between."""
+        if self._attachment is None or not self._is_allowed():
+            raise _LeftToHistory("it may have no cuts")
+
+    def _cut(self, has_chain: bool) -> None:
+        changes = self.gate.changes
+        self._check_leave()
+        # A replay would start its children again, and they would repeat their changes to files.
+        self._is_reserve = self._prefers_replay(changes) and not ChildChanges.has_any()
+        subject = (
+            f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"
+        )
+        wanted = substitutes.wanted(self._held.written, [], self._held.mapped)
+        header = headers.header_of(subject, [], wanted, lists_made=True, files=own_files.save())
+        is_long = (
+            self._forks.call_for_base()
+            or self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES)
+            or self._links > _MAX_LINKS
+        )
+        if has_chain and self._cutter.has_base and not is_long:
+            self._send_delta(header, changes, [])
+        elif not (has_chain or is_long) and (earlier := self._bases.own.pop(_kind_of(header), None)):
+            self._begin_at(earlier, header, changes)
+        else:
+            self._send_base(header, changes)
+        if changes not in (self._changes, self._followed):
+            self._followed = changes
+            self.gate.wish_for_cut()
+
+    def _prefers_replay(self, changes: int) -> bool:
+        if process.is_script:
+            self._followed = changes
+            return True  # A cut lacks the last of what it has printed.
+        if self.task and (_has_secrets() or (recording.step_with_unrecorded == self.task.id and not self._is_needed)):
+            self._followed = changes
+            return True  # It has been promised that its next attempt reads afresh.
+        if changes != self._changes and _is_any_thread_in_change():
+            return True
+        process.cuts_tried += 1  # From here on no run of appends goes on unannounced, but one may just have.
+        if changes != self._changes and _is_any_thread_in_change():
+            return True
+        self._changes = changes
+        return False
+
+    def _begin_at(self, earlier: list[references.Stored], header: Header, changes: int) -> None:
+        """At the base of an earlier task of this worker's, since a delta takes a tenth of the time of an image."""
+        self._cutter.begin([it.image.index for it in earlier])
+        self.gate.forget_loans()
+        self._base, self._reference = earlier[0].ref._id, earlier[1].ref._id if earlier[1:] else b""
+        self._send_delta(header, changes, [it.ref for it in earlier])
+        if self._cutter.chain_bytes <= _MAX_FIRST_DELTA_BYTES:
+            self._bases.own = {_kind_of(header): earlier}
+
+    def _send_delta(self, header: Header, changes: int, bases: list[Any]) -> None:
+        """With `bases`, it is the first link of a chain."""
+        delta = self._stop_and(self._cutter.cut, (), changes)
+        if delta is None:
+            return
+        self._pause_s = delta.pause_s
+        try:
+            self._check_leave()
+            if delta.has_new_needs or bases:
+                self._requirements = self._cutter.requirements or b""
+                _native.keep_spare_libraries(self._requirements)
+            with memoryview(self._cutter) as view:
+                self._send(header, [view], bases, is_base=bool(bases))
+        except Exception:
+            self._cutter.end()  # The next would rest on this one.
+            raise
+
+    def _send_base(self, header: Header, changes: int) -> None:
+        is_on_disk, is_secret = not memory.has_room_for_image(0), _has_secrets()
+        if is_on_disk and (is_secret or not memory.has_room_for_image_on_disk(0)):
+            raise _LeftToHistory("its machine has too little free memory for an image of it")
+        self._cutter.end()
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, file := _native.disk_file() if is_on_disk else _native.memory_file("snapshot"))
+            may_share, kind = not is_on_disk, f"{header.subject}, with secrets" if is_secret else header.subject
+            capture = functools.partial(_native.capture_image, awaits_reference=may_share)
+            writer = self._stop_and(capture, (file,), changes)
+            if writer is None:
+                stack.pop_all()
+                return
+            reference = self._bases.lend(writer, header.job, kind) if may_share else None
+            written = writer.wait()
+            self._check_leave()
+            self._pause_s = writer.pause_s + written.cpu_s
+            self._requirements, self._links = written.requirements, 0
+            self._base_bytes = max(written.size, reference.image.size if reference else 0)
+            image = stack.enter_context(mmap.mmap(file, written.size, prot=mmap.PROT_READ))
+            own = None
+            if may_share and is_secret == _has_secrets() and (self.task or not reference):
+                own = self._bases.store(image, None if reference else (header.job, kind), is_secret=is_secret)
+            stored = [*([references.Stored(own, written)] if own else []), *([reference] if reference else [])]
+            self._base, self._reference = own._id if own else b"", reference.ref._id if reference else b""
+            self._send(header, [] if own else [image], [it.ref for it in stored], is_base=True)
+            self._bases.own = {(header.job, is_secret): stored} if own else {}
+        self._cutter.begin([written.index, *([reference.image.index] if reference else [])])
+        _native.keep_spare_libraries(written.requirements)
+
+    def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
+        self._held.secure()
+        self._is_reserve = (
+            (self._is_reserve and not CoveredChanges.has_any())
+            or bool(self._obstacles.left_out)
+            or self._held.prefers_replay()
+        )
+        made.sync(made.unsynced())  # No replay will make them again.
+        header, self._links = (
+            header._replace(
+                requirements=self._requirements, base=self._base, reference=self._reference, held=self._held.expected
+            ),
+            self._links + 1,
+        )
+        stream = [pickle.dumps(header) if is_base or header != self._header else b""]
+        self._header, outside.is_cut_in_reserve = header, self._is_reserve
+        with sealing.sealed(state, is_secret=_has_secrets()) as buffers:
+            link: Any = CHAIN_TAG, stream, buffers, refs
+            if not self.gate.send(link, is_base=is_base, is_reserve=self._is_reserve, is_optional=self._is_optional):
+                raise _NotKept(_NOT_KEPT)
+
+    def _stop_and(self, capture: Callable[..., Any], args: tuple[Any, ...], changes: int) -> Any:
+        """Returns what `capture` does, or None in a restored process."""
+        hooks = [it for it in process.snapshot_hooks if it not in self._at_rest and not hasattr(it, "needs_rest")]
+        hooks = [getattr(it, "for_cuts", it) for it in hooks]
+        before = os.getpid(), time.process_time_ns(), time.thread_time_ns(), signals.save_timers()
+        options = headers.exclusions([descriptor for hook in hooks for descriptor in hook.before_snapshot()])
+        options |= self._held.options()
+        options["carried_sockets"] = self._servers.inodes() if self._servers else []
+        outcome, began_s = None, time.monotonic()
+        try:
+            outcome = self._capture_what_can_be(functools.partial(capture, *args), options, changes)
+        finally:
+            if not isinstance(outcome, Resumed):
+                self._held.admit_changes()
+                process.stopped_s += time.monotonic() - began_s
+                for hook in hooks:
+                    hook.after_snapshot(is_restored=False)
+        return self._come_back(outcome, hooks, *before) if isinstance(outcome, Resumed) else outcome
+
+    def _capture_what_can_be(self, capture: Callable[..., Any], options: dict[str, Any], changes: int) -> Any:
+        self._obstacles.left_out.clear()
+        while True:
+            try:
+                return capture(gated=(self.gate, self.gate.changes if self._is_reserve else changes), **options)
+            except _native.SnapshotDeclined as refusal:
+                if not self._obstacles.get_past(refusal, options):
+                    raise
+                self.gate.give_up()
+                self._is_reserve = True
+
+    def _come_back(
+        self,
+        resumed: Resumed,
+        hooks: list[SnapshotHook],
+        pid: int,
+        process_ns: int,
+        thread_ns: int,
+        timers: list[tuple[float, float]],
+    ) -> None:
+        try:
+            if process.actor:
+                process.actor.recovered = True
+            process.cuts_tried += 1
+            outside.restores += 1
+            locations.note_former_pid(pid)
+            Noise.note_former_pid(pid)
+            _native.continue_cpu_clocks(process_ns, thread_ns)
+            note = restoring.note_behind_handover(resumed.note)
+            unwinding.expect([call for order in note.past_turns for call in order.skipped])
+            restoring.settle_in(note, hooks)
+            self._held.come_back()
+            signals.restore_timers(timers)
+            self._obstacles.warn()
+            self._header = None
+            self._requirements = self._cutter.requirements or b""
+            _native.release_restored_threads()
+        except BaseException:
+            traceback.print_exc(file=sys.__stderr__)
+            os._exit(1)
+
+
+_FAULTS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.SIGABRT, signal.SIGTRAP, signal.SIGSYS}
+
+
+def _has_secrets() -> bool:
+    """An actor's are in its checkpoints anyway."""
+    return headers.is_task_or_script() and Noise.may_have_secrets()
+
+
+def _kind_of(header: Header) -> tuple[str, bool]:
+    return header.job, _has_secrets()
+
+
+def _retries_after(refusal: Exception) -> int:
+    if isinstance(refusal, _LeftToHistory):
+        return 0
+    is_childs = any(it in str(refusal) for it in (" open, which ", " on its way ")) and " /proc/" not in str(refusal)
+    if is_childs and ChildChanges.has_any():
+        return _RETRIES  # One that waits in a change keeps what it has.
+    return _PASSING_RETRIES if getattr(refusal, "is_passing", False) else _RETRIES
+
+
+def _name_thread() -> None:
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        stack.callback(os.close, name := posix.open("/proc/thread-self/comm", os.O_WRONLY))
+        posix.write(name, THREAD_NAME.encode())
+
+
+def _is_any_thread_in_change() -> bool:
+    """Restored there, it would not know whether the change had been made."""
+    tops = sys._current_frames()
+    for ident in _thread.get_ident(), *CoveredChanges.threads():
+        tops.pop(ident, None)
+    busy = (top for top in tops.values() if top.f_code is not Cuts.take_now.__code__)
+    modules = (frame.f_globals for top in busy for frame, _ in traceback.walk_stack(top))
+    asking = (it["__name__"] for it in modules if it is vars(outside) or it.get("outside") is outside)
+    return any(name.startswith(_SHIM_PACKAGES) and not name.endswith(_RUNNERS) for name in asking)

@@ -1,0 +1,69 @@
+"""Gets a cut past what an image would be declined for. Such a cut is kept in reserve, since a replay may do better."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+from pathlib import Path
+from typing import Any
+
+from upwell import _native
+from upwell._native import Noise, SnapshotDeclined
+from upwell._worker.replay import repeats
+
+
+class Obstacles:
+    def __init__(self) -> None:
+        self.are_lasting = False
+        """They have not gone in a moment, so what cannot be carried is left out."""
+        self.left_out: list[str] = []
+        """Why, for each thing that the last cut lacks."""
+
+    def get_past(self, refusal: SnapshotDeclined, options: dict[str, Any]) -> bool:
+        """Returns whether it has changed the options of the capture."""
+        number, target = getattr(refusal, "descriptor", None) or (-1, "")
+        if target.startswith("socket:") and _set(options, "carries_sockets"):
+            return True
+        if target.endswith(" (deleted)") and _add(options, "removed_files", os.fstat(number).st_ino):
+            return True
+        if is_left_out := self.are_lasting and _leave_out(refusal, number, target, options):
+            self.left_out.append(str(refusal))
+        return is_left_out
+
+    def warn(self) -> None:
+        """In a restored process."""
+        if self.left_out:
+            repeats.warn(
+                "left out", f"has been recovered without something that no snapshot holds: {self.left_out[0]}."
+            )
+
+
+def _leave_out(refusal: SnapshotDeclined, number: int, target: str, options: dict[str, Any]) -> bool:
+    if refusal.mapping:
+        return _add(options, "leave_mappings", refusal.mapping)
+    if any((it.number, it.path) == (number, target) for it in _native.open_descriptors()):
+        return _add(options, "leave_fds", number)
+    is_about_children = number >= 0 or "child" in str(refusal) or "descendant" in str(refusal)
+    if is_about_children:
+        Noise.note_left_children(_children())
+    were_carried = is_about_children and options.pop("carries_children", False)
+    return (is_about_children or not refusal.is_passing) and (_set(options, "is_last_resort") or were_carried)
+
+
+def _children() -> list[int]:
+    children: list[int] = []
+    for path in Path("/proc/self/task").glob("*/children"):
+        with contextlib.suppress(OSError):  # That thread has ended.
+            children += map(int, path.read_text().split())
+    return children
+
+
+def _set(options: dict[str, Any], name: str) -> bool:
+    was_set, options[name] = options.get(name), True
+    return not was_set
+
+
+def _add(options: dict[str, Any], name: str, thing: object) -> bool:
+    before = options.get(name, [])
+    options[name] = [*before, thing]
+    return thing not in before

@@ -1,0 +1,106 @@
+"""Weighs the next snapshot against the replay that it would save."""
+
+from __future__ import annotations
+
+import math
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from upwell._native import Checkpoint
+from upwell._worker.checkpoint.image.memory import own_bytes
+from upwell._worker.effects import clocks
+
+VARIABLE = "UPWELL_SNAPSHOT_INTERVAL_S"
+
+_SHARE = 0.027
+"""Of the job's processor time, which its snapshots may cost."""
+_LEAST_REPLAY_S = 1.5
+_IDLE_DISCOUNT = 20
+"""So much time that is spent waiting counts as one part of work, so that no history is kept for ever."""
+_INSTALMENTS = 40
+"""A whole image is paid for over so many intervals, or else it would be followed by a very long one."""
+_FIRST_RATIO = 8
+"""The first is put off until the work has cost this many times as much."""
+_WHOLE_COST_S_PER_BYTE = 2e-9
+_LEAST_ARGS_BYTES, _ARGS_COST_S_PER_BYTE = 64 << 20, 20e-9
+"""Every copy of the shard keeps the calls' arguments until the next one. So many call for it, if they cost more."""
+_RETRY_WORK_S = 5.0
+_MAX_DOUBLINGS = 6
+_LEAST_TICK_S, _TICK_SHARE, _MAX_TICK_S = 0.0001, 0.2, 0.1
+"""The share is of the time that has been waited so far."""
+
+
+def chosen_interval_s() -> float | None:
+    """What the user has asked for. It is infinite if they want no snapshots."""
+    try:
+        return float(os.environ[VARIABLE])
+    except KeyError:
+        return None
+    except ValueError:
+        return math.inf
+
+
+def sleep_while(is_pending: Callable[[], object], patience_s: float = math.inf) -> None:
+    began_s = time.monotonic()
+    while is_pending() and (waited_s := time.monotonic() - began_s) < patience_s:
+        time.sleep(min(max(_LEAST_TICK_S, _TICK_SHARE * waited_s), _MAX_TICK_S))
+
+
+def _queued_s() -> float:
+    """How long this thread has waited for a core, in all."""
+    try:
+        return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
+    except OSError:
+        return 0.0
+
+
+class Pace:
+    def __init__(self) -> None:
+        self._cpu_s, self._slept_s, self._at_s = 0.0, clocks.slept_s, time.monotonic()
+        self._interval_s: float | None = None
+        self._owed_s = 0.0
+        self._queued_before_s: float | None = None
+        self._args_bytes = Checkpoint.args_bytes()
+        self.failures = 0
+        """In a row."""
+
+    def restart(self) -> None:
+        """A replay would now begin here."""
+        self._cpu_s, self._at_s, self._queued_before_s = time.process_time(), time.monotonic(), None
+        self._slept_s, self._args_bytes = clocks.slept_s, Checkpoint.args_bytes()
+
+    def is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool = False) -> bool:
+        waited_s = time.monotonic() - self._at_s
+        if (chosen_s := chosen_interval_s()) is not None:
+            return waited_s >= chosen_s
+        if is_pressing and self._do_arguments_cost_more():
+            return True
+        idle_s = waited_s if is_pressing else waited_s / _IDLE_DISCOUNT if has_history else 0
+        slept_s = clocks.slept_s - self._slept_s if has_history else 0
+        work_s = max(time.process_time() - self._cpu_s + slept_s, idle_s)
+        # On a crowded machine a replay would queue for a core as well.
+        queued_s = _queued_s()
+        if self._queued_before_s is None:
+            self._queued_before_s = queued_s
+        replay_s = work_s + queued_s - self._queued_before_s
+        if self._interval_s is not None:
+            return replay_s >= _LEAST_REPLAY_S and work_s >= self._interval_s
+        return replay_s >= first_after_s and work_s >= _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * own_bytes()
+
+    def note_cost(self, cost_s: float, *, is_whole: bool = False) -> None:
+        self._owed_s += cost_s if is_whole else 0
+        instalment_s = self._owed_s / _INSTALMENTS
+        self._owed_s -= instalment_s
+        self._interval_s = (instalment_s + (0 if is_whole else cost_s)) / _SHARE
+        self.failures = 0
+
+    def _do_arguments_cost_more(self) -> bool:
+        size_bytes = Checkpoint.args_bytes() - self._args_bytes
+        cost_s = _WHOLE_COST_S_PER_BYTE * own_bytes() if self._interval_s is None else self._interval_s * _SHARE
+        return size_bytes >= _LEAST_ARGS_BYTES and size_bytes * _ARGS_COST_S_PER_BYTE >= cost_s
+
+    def note_failure(self) -> None:
+        self._interval_s = _RETRY_WORK_S * 2 ** min(self.failures, _MAX_DOUBLINGS)
+        self.failures += 1

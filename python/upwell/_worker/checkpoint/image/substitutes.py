@@ -1,0 +1,151 @@
+"""What a restore uses for a large file that has lost its path since the image, often by the job's own doing.
+
+A writable map's file is looked for nearby, as is any that a cut has open for writing.
+A job goes on without an input until it reads what the log lacks.
+"""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import functools
+import io
+import os
+import time
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
+
+from upwell._core.process import attached, process, thread
+from upwell._core.recording import unrecorded
+from upwell._native import memory_file
+from upwell._worker.checkpoint.image.locked_files import MAX_CARRIED_BYTES, Identity
+from upwell._worker.checkpoint.image.pace import sleep_while
+from upwell._worker.effects.files import handles
+from upwell._worker.effects.processes import segments
+from upwell._worker.replay import disks, native_reads, owned
+
+_MISSING = "missing input"
+_MAX_SEARCHED_NAMES = 100_000
+_RECHECK_S = 1.0
+_MAKER_PATIENCE_S = 10.0
+_MAX_SPARED_BYTES = 768 << 20
+"""As in `crates/snapshot`. No machine keeps spares of inputs that come to more."""
+
+
+class Wanted(NamedTuple):
+    maps: dict[str, Identity | None]
+    inputs: dict[str, tuple[Identity | None, tuple[int, ...]]]
+    """Each with its disk. If this machine has another there, the file may still be in place elsewhere."""
+    segments: tuple[tuple[str, str], ...] = ()
+    """Of shared memory that other jobs have made, each with its maker."""
+    is_seated: bool = False
+    """The job has no choice of node."""
+
+    def await_segments(self, warn: Callable[[str], object]) -> list[str]:
+        """Their makers may be on their way here. Returns those that have not come."""
+
+        def absent() -> list[str]:
+            return [path for path, maker in self.segments if owned.maker_of(path) != maker]
+
+        sleep_while(absent, _MAKER_PATIENCE_S)
+        if self.is_seated and (paths := absent()):
+            warn(paths[0])
+            sleep_while(absent)
+        return absent()
+
+    def moved(self, rebuilt: list[str]) -> list[tuple[str, str]]:
+        """Another file may have taken the old path, as when a full buffer is put aside."""
+        lost = {path: it for path, it in self.maps.items() if it and Identity.of(path) != it and path not in rebuilt}
+        return [(path, found) for path, it in lost.items() if (found := _find_near(path, it))]
+
+    def missing(self) -> list[tuple[str, str]]:
+        gone = [it for it, (old, disk) in self.inputs.items() if Identity.of(it) != old and not disks.is_lost(it, disk)]
+        return [(path, _empty_file()) for path in gone]
+
+
+@functools.cache
+def _empty_file() -> str:
+    return f"/proc/self/fd/{memory_file(_MISSING)}"
+
+
+def _find_near(path: str, identity: Identity) -> str | None:
+    folders, left = collections.deque([os.path.dirname(path)]), _MAX_SEARCHED_NAMES
+    above = [os.path.dirname(folders[0])]
+    while (folders or above) and left > 0:
+        with contextlib.suppress(OSError), os.scandir(folders.popleft() if folders else above.pop()) as entries:
+            for entry in entries:
+                left -= 1
+                if entry.inode() == identity.inode and Identity.of(entry.path) == identity:
+                    return entry.path
+                if entry.is_dir(follow_symlinks=False) and entry.path != os.path.dirname(path):
+                    folders.append(entry.path)
+    return None
+
+
+class _Input(NamedTuple):
+    handle: handles.Handle
+    path: str
+    position: int
+    likeness: tuple[int, bytes]
+
+    def wait(self) -> None:
+        """For a read that the log lacks."""
+        with unrecorded(), native_reads.unseen():
+            while not (path := next(filter(self._is_at, filter(None, [self.handle.path, self.path])), None)):
+                if thread.run:
+                    subject = f"actor {process.actor.cls.__name__}" if process.actor else f"task {thread.label}"
+                    warning = f"The {subject} has been recovered, and waits for {self.path} to be put back."
+                    attached().session.warn_once(thread.run.driver, f"missing:{self.path}", warning)
+                time.sleep(_RECHECK_S)
+        self.handle.path = path
+
+    def _is_at(self, path: str) -> bool:
+        with contextlib.suppress(OSError), io.FileIO(path) as file:
+            return handles.likeness(file.fileno()) == self.likeness
+        return False
+
+
+class LargeInputs:
+    def __init__(self) -> None:
+        self.are_dispensable = False
+        """So they are for a savepoint ahead of an output, which is soon replaced. Another would sooner seek a spare."""
+        self.paths: list[str] = []
+        self._inputs: list[_Input] = []
+
+    def before_snapshot(self) -> list[int]:
+        inputs = list(_large_inputs())
+        has_no_spares = sum(it.likeness[0] for it in inputs) > _MAX_SPARED_BYTES
+        self._inputs = inputs if self.are_dispensable or has_no_spares else []
+        self.paths = [it.path for it in self._inputs]
+        return []
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        inputs, self._inputs = self._inputs, []
+        for it in inputs if is_restored else ():
+            if os.readlink(f"/proc/self/fd/{(descriptor := it.handle.descriptor)}").startswith(f"/memfd:{_MISSING}"):
+                with io.FileIO(handles.placeholder(it.likeness[0])) as placeholder:
+                    placeholder.seek(it.position)
+                    os.dup2(placeholder.fileno(), descriptor, inheritable=os.get_inheritable(descriptor))
+                it.handle.note_reopening(is_gone=True)
+                it.handle.await_file = it.wait
+
+
+def _large_inputs() -> Iterator[_Input]:
+    """Those that the process reads by one `Handle` alone."""
+    paths = {}
+    for number in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            paths[int(number)] = os.readlink(f"/proc/self/fd/{number}")
+    for descriptor, path in paths.items():
+        if (handle := handles.find(descriptor)) and handle.has_only_recorded_reads():
+            status = os.fstat(descriptor)
+            if status.st_nlink and status.st_size > MAX_CARRIED_BYTES and list(paths.values()).count(path) == 1:
+                with io.FileIO("/proc/self/maps") as table:
+                    if os.fsencode(path) not in table.readall():
+                        yield _Input(handle, path, handle.tell(), handles.likeness(descriptor))
+
+
+def wanted(maps: dict[str, Identity | None], inputs: list[str], mapped: Iterable[str]) -> Wanted:
+    others, program = tuple(segments.attached(mapped).items()), attached().program
+    is_seated = bool(others and (program.group or program.is_pinned))
+    return Wanted(maps, {it: (Identity.of(it), disks.disk_of(it)) for it in inputs}, others, is_seated)

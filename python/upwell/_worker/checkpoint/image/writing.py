@@ -1,0 +1,255 @@
+"""Sees an image from its capture to the node's word that it is kept, on a thread of its own."""
+
+from __future__ import annotations
+
+import contextlib
+import mmap
+import os
+import pickle
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from upwell import _native
+from upwell._core import errors
+from upwell._worker.checkpoint.image import references, sealing
+from upwell._worker.checkpoint.image.deltas import Deltas, Taken
+from upwell._worker.checkpoint.image.machines import Machines, Needs
+from upwell._worker.checkpoint.image.pace import sleep_while
+from upwell._worker.checkpoint.image.references import Stored
+from upwell._worker.effects.processes.leftovers import Forks
+from upwell._worker.replay import made
+
+if TYPE_CHECKING:
+    from upwell._native import Capturer, Cutter, ImageWriter, ObjectRef, Resumed, Session
+    from upwell._worker.checkpoint.image.held_files import Expected
+    from upwell._worker.checkpoint.image.substitutes import Wanted
+    from upwell._worker.checkpoint.own_files import Saved
+
+TAG = 73
+"""Of the payload, which tells it from a pickled checkpoint."""
+CHAIN_TAG = 74
+"""The same for the base of a chain of cuts, and for each of its deltas."""
+COPY_COST_S_PER_BYTE = 2e-9
+NOT_KEPT = "the node has not kept the last ones, as happens when disks are nearly full"
+
+_REBASE_RATIO = 0.5
+"""A new base is begun once the changes come to this much of the old."""
+_MAX_OWN_REFERENCE_BYTES = 64 << 20
+"""Much of a smaller image is the interpreter and the engine, which do not change."""
+_SIBLING_PATIENCE_S, _HASTY_PATIENCE_S = 20.0, 2.0
+"""How long an image waits for the reference that a sibling is making, and how long if an output waits for it."""
+
+
+class Header(NamedTuple):
+    """What a worker must know before it can restore the image."""
+
+    subject: str
+    job: str
+    packages: list[tuple[str, bytes]]
+    """The digest and the ID of each folder of the `runtime_env`."""
+    shelves: list[str]
+    """Where it had those, which may not be where another machine would put them."""
+    outputs: list[str]
+    """The paths that a restore makes if they are gone: the working directory, and the files that it only writes."""
+    made: dict[str, tuple[int, ...]]
+    """What a task has made, each with its disk. If that is lost, a replay from further back would make them again."""
+    needed: list[str]
+    """What may be a young step's scratch files. If one has gone since, such a replay would make that again too."""
+    wanted: Wanted
+    requirements: bytes = b""
+    base: bytes = b""
+    files: Saved | None = None
+    """Those of its own that it carries."""
+    reference: bytes = b""
+    """The sibling's image from which the base is a difference."""
+    deltas: list[bytes] | None = None
+    """Those that follow the base. An image of format 35 knows of none."""
+    held: Expected | None = None
+    """Of the files that a cut holds in place."""
+
+
+class Forked(NamedTuple):
+    """An image that is being written."""
+
+    writer: ImageWriter
+    file: int
+    written: _native.Written | None = None
+    """If it has been waited for."""
+
+
+class Origin(NamedTuple):
+    """What a process has been restored from. Its later snapshots can rest on the same."""
+
+    indexes: dict[bytes, bytes]
+    """Of the base and of its reference, by their IDs."""
+    deltas: list[bytes]
+    requirements: bytes
+
+
+class Declined(Exception):
+    """Says why there can be no snapshot just now."""
+
+
+class Writing:
+    def __init__(self, session: Session, capturer: Capturer) -> None:
+        self.base: Stored | None = None
+        """A whole image. Deltas follow it, or else one image that has only the pages that it lacks."""
+        self.machines = Machines(session)
+        self._session = session
+        self._capturer = capturer
+        self._reference: Stored | None = None
+        self._deltas, self._forks = Deltas([]), Forks()
+        self._is_first = True
+        self._is_sent = False
+        self._tried = b""
+        """The requirements of the last image that was tried, here or by a sibling."""
+
+    def go_on_from(self, origin: Origin) -> None:
+        stored = (Stored(_native.adopt(name), _native.image_index(index)) for name, index in origin.indexes.items())
+        self.base, self._reference = next(stored), next(stored, None)
+        self._deltas, self._is_first = Deltas([_native.adopt(name) for name in origin.deltas]), False
+        self._tried = origin.requirements
+
+    def capture(
+        self, cutter: Cutter | None, options: Any, *, may_await_reference: bool, is_on_disk: bool
+    ) -> Forked | Taken | Resumed:
+        """Takes a delta if it can. `options` are those of `capture_image`."""
+        has_forked = self._forks.call_for_base()
+        if cutter and self.base and (has_forked or self._deltas.have_outgrown(cutter, self.base.image)):
+            cutter.end()
+            self._give_up_base(self.base)
+        earlier = [it.image for it in (self.base, self._reference) if it] if self.base else []
+        if cutter and earlier and (delta := self._deltas.take(cutter, earlier, self._tried, options)):
+            return delta
+        if is_on_disk:  # There would be no room to read another image, either to lean on or for its trial.
+            self.base = self._reference = None
+            earlier, may_await_reference = [], False
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, file := _native.disk_file() if is_on_disk else _native.memory_file("snapshot"))
+            indexes, awaits_reference = [it.index for it in earlier], may_await_reference and not earlier
+            writer = _native.capture_image(file, earlier=indexes, awaits_reference=awaits_reference, **options)
+            if isinstance(writer, _native.Resumed):
+                return writer
+            stack.pop_all()
+            return Forked(writer, file)
+
+    def await_on_disk(self, forked: Forked) -> Forked:
+        """Until it has been written and tried, each page that the process changed would take another."""
+        written = forked.writer.wait()
+        if not _native.have_same_needs(written.requirements, self._tried):
+            with mmap.mmap(forked.file, written.size, prot=mmap.PROT_READ) as image:
+                _native.try_image([image], is_on_disk=True)
+            self._tried = written.requirements
+        return forked._replace(written=written)
+
+    def finish(
+        self,
+        captured: Forked | Taken,
+        header: Header,
+        refs: list[ObjectRef[Any]],
+        needs: Needs,
+        unsynced: set[str],
+        *,
+        is_awaited: bool,
+    ) -> tuple[float, bool]:
+        """Returns what it has cost beyond this process's own time, and whether it was whole."""
+        if isinstance(captured, Taken):
+            return self._finish_delta(captured, header, refs, needs, unsynced), False
+        (writer, file, written), base = captured, self.base
+        with self._until_kept(file, unsynced):
+            name = base.ref if base else self._name_base(writer, header, is_awaited)
+            written = written or writer.wait()
+            is_whole, base = base is None, base or Stored(name, written)
+            with mmap.mmap(file, written.size, prot=mmap.PROT_READ) as image:
+                cost_s = written.cpu_s + written.size * COPY_COST_S_PER_BYTE
+                if not _native.have_same_needs(written.requirements, self._tried):
+                    earlier = [it.ref for it in (self.base, self._reference) if it]
+                    cost_s += _native.try_image([image, *images_of(self._session, earlier)])
+                    self._tried = written.requirements
+                header = header._replace(requirements=written.requirements)
+                self._send(header, refs, needs, [name], image, name if is_whole else None)
+        self.base, self._is_first = base, False
+        if not is_whole and written.size >= _REBASE_RATIO * self._whole_bytes(base):
+            self._give_up_base(base)
+        return cost_s, is_whole
+
+    def _finish_delta(
+        self, delta: Taken, header: Header, refs: list[ObjectRef[Any]], needs: Needs, unsynced: set[str]
+    ) -> float:
+        with self._until_kept(delta.file, unsynced):
+            assert self.base
+            name, header = self._capturer.name_base(), header._replace(requirements=delta.requirements)
+            with mmap.mmap(delta.file, delta.size_bytes, prot=mmap.PROT_READ) as changes:
+                self._send(header, refs, needs, [self.base.ref, *delta.earlier, name], changes, name)
+        self._deltas.kept = [*delta.earlier, name]
+        return delta.size_bytes * COPY_COST_S_PER_BYTE
+
+    @contextlib.contextmanager
+    def _until_kept(self, file: int, unsynced: set[str]) -> Iterator[None]:
+        """The node is told if nothing has been sent."""
+        self._is_sent = False
+        try:
+            made.sync(unsynced)
+            yield
+        finally:
+            os.close(file)
+            if not self._is_sent:
+                self._capturer.end(None, None)
+            # A thread that waited on the socket would have to pass on every other's answers.
+            sleep_while(self._capturer.is_under_way)
+        if not self._capturer.was_kept():
+            raise RuntimeError(NOT_KEPT)
+
+    def _send(
+        self,
+        header: Header,
+        refs: list[ObjectRef[Any]],
+        needs: Needs,
+        chain: list[ObjectRef[Any]],
+        contents: mmap.mmap,
+        name: ObjectRef[Any] | None,
+    ) -> None:
+        """`chain` is the base and its deltas. Contents with a `name` become an object, on which later ones can rest."""
+        if objection := self.machines.objection(header.requirements, needs):
+            raise Declined(objection)
+        reference = [self._reference.ref] if self._reference else []
+        base, *deltas = (ref._id for ref in chain)
+        header = header._replace(base=base, deltas=deltas, reference=b"".join(ref._id for ref in reference))
+        state: Any = TAG, [pickle.dumps(header)], [] if name else [contents], list({*refs, *reference, *chain})
+        self._capturer.end(state, (name, (0, [b""], [contents], [])) if name else None)
+        self._is_sent = True
+
+    def _whole_bytes(self, base: Stored) -> int:
+        return max(base.image.size, self._reference.image.size if self._reference else 0)
+
+    def _give_up_base(self, base: Stored) -> None:
+        """The next may be a difference from it, as the siblings' are, until that spares too little."""
+        if not self._reference:
+            self._reference = base if base.image.size <= _MAX_OWN_REFERENCE_BYTES else None
+        elif base.image.size >= _REBASE_RATIO * self._whole_bytes(base):
+            self._reference = None
+        self.base, self._deltas.kept = None, []
+
+    def _name_base(self, writer: ImageWriter, header: Header, is_awaited: bool) -> ObjectRef[Any]:
+        """Gives the writer a reference, if there is one."""
+        name, found = self._capturer.name_base(), self._reference.ref if self._reference else None
+        if not writer.awaits_reference:
+            found = None
+        elif self._is_first:
+            patience_s = _HASTY_PATIENCE_S if is_awaited else _SIBLING_PATIENCE_S
+            found = references.find(self._session, header.job, header.subject, name, patience_s)
+        self._reference = references.give(self._session, found, writer) if found else None
+        if self._reference and not self._tried:
+            self._tried = self._reference.image.requirements
+            self.machines.note_agreement(self._tried, set())
+        return name
+
+
+def images_of(session: Session, bases: list[ObjectRef[Any]]) -> list[Any]:
+    values: list[Any] = session.get(bases, None) if bases else []
+    for value in filter(errors.is_error, values):
+        raise errors.exception_of(value)
+    images = [sealing.unsealed(value[2]) for value in values]
+    if None in images:
+        raise OSError(f"this node lacks {sealing.LACK}")
+    return [image for each in images for image in each or ()]

@@ -1,0 +1,391 @@
+"""A job's own files in its checkpoints, be those pickles or images.
+
+A checkpoint holds a chain of links, each with the blocks that had changed since the one before. All but the last few
+are objects in the store, which later checkpoints share. A restore makes again what is lost, and writes over nothing.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import os
+import posix
+import stat
+import time
+from collections.abc import Iterator
+from pathlib import PurePath
+from typing import TYPE_CHECKING, NamedTuple
+
+from upwell._core.recording import unrecorded
+from upwell._native import ObjectRef, OwnFiles, adopt
+from upwell._worker.effects.files import handles, maps
+from upwell._worker.effects.processes import child_changes, segments
+from upwell._worker.replay import contents, disks, native_reads, owned
+
+if TYPE_CHECKING:
+    from upwell._native import FileEntry
+
+_INLINE_BYTES = 64 << 10
+_LINK_BYTES = 16 << 20
+_MAX_SHORT_LINKS = 16
+"""So many in a row are joined."""
+_WASTE_RATIO = 3
+"""A new chain is begun once the old is this many times as large as that would be."""
+_MEMBERS_TRUSTED_S = 10.0
+_NO_ROOM_REST_S = 600.0
+_MAX_FORMER_FILES = 4096
+
+_Stamp = tuple[int, int, int, int]
+"""A file's inode, birth, size and date."""
+
+
+class Saved(NamedTuple):
+    job: str
+    links: list[bytes]
+    """The IDs of those in the store."""
+    tail: bytes
+    paths: dict[str, bool]
+    """Those that are carried and that the job has made itself, each with whether all in it is the job's too."""
+    unique: set[str]
+    mounts: dict[str, disks.Disk]
+    temporary: list[str]
+    displaced: dict[str, str]
+    appended: dict[str, int]
+    former: list[_Stamp]
+    tracker: tuple[int, bytes] | None
+
+
+class Outcome(NamedTuple):
+    """What a restore has done."""
+
+    rebuilt: list[str]
+    displaced: dict[str, str]
+    newly_displaced: list[str]
+    in_place: dict[str, bool]
+    """Every path of the checkpoint's that has the job's own file here, with whether all in it is the job's too."""
+    unique: set[str]
+    appended: dict[str, int]
+    former: list[_Stamp]
+    starts_over: bool
+
+    def substitutes(self) -> list[tuple[str, str]]:
+        return [(path, self.displaced[path]) for path in self.newly_displaced]
+
+
+class _NoRoomError(OSError):
+    pass
+
+
+class _Link(NamedTuple):
+    ref: ObjectRef[bytes]
+    size_bytes: int
+
+
+class _Chain:
+    def __init__(self) -> None:
+        OwnFiles.begin_chain()
+        self.job = owned.job_name()
+        self.links: list[_Link] = []
+        self.tail = b""
+        self.marked: set[str] = set()
+
+    def is_wasteful(self) -> bool:
+        size_bytes = sum(link.size_bytes for link in self.links) + len(self.tail)
+        return size_bytes > _WASTE_RATIO * OwnFiles.whole_bytes() + _INLINE_BYTES
+
+    def extend(self) -> None:
+        while link := OwnFiles.next_link(_LINK_BYTES):
+            self.tail += link
+            if len(self.tail) > _INLINE_BYTES:
+                self._store_tail()
+
+    def _store_tail(self) -> None:
+        last = self.links[-_MAX_SHORT_LINKS:]
+        if len(last) == _MAX_SHORT_LINKS and sum(link.size_bytes for link in last) < _LINK_BYTES:
+            self.tail = b"".join([*(contents.fetch(link.ref) for link in last), self.tail])
+            del self.links[-_MAX_SHORT_LINKS:]
+        if (ref := contents.store(self.tail)) is None:
+            raise _NoRoomError
+        self.links.append(_Link(ref, len(self.tail)))
+        self.tail = b""
+
+
+_chain: _Chain | None = None
+_former: list[_Stamp] = []
+"""What the job has left on other disks. It may come back to one."""
+_mounts: dict[str, disks.Disk] = {}
+"""As of the last checkpoint."""
+_refused: tuple[int, float] | None = None
+"""The size of the last files that found no room, and until when that is taken to hold."""
+_is_alone: tuple[bool, float] | None = None
+
+
+def end_task() -> None:
+    global _chain, _refused
+    _chain = _refused = None
+    _former.clear()
+
+
+def refs() -> list[ObjectRef[bytes]]:
+    """What the last `save` needs kept."""
+    return [link.ref for link in _chain.links] if _chain else []
+
+
+def save() -> Saved | None:
+    global _chain, _mounts
+    with unrecorded(), native_reads.unseen():
+        if OwnFiles.is_empty():
+            _chain = None
+            return None
+        owned.note_use()
+        child_changes.note_logs()
+        appended = _disown_shared_logs()
+        _mounts, temporary = disks.mounts(), disks.temporary_folders()
+        chain, _chain = _chain, None  # If this fails, the next begins another.
+        if chain is None or chain.job != owned.job_name() or chain.is_wasteful():
+            chain = _Chain()
+        OwnFiles.look({point: _is_private(point, disk) for point, disk in _mounts.items()}, temporary)
+        _extend(chain)
+        if not (carried := set(OwnFiles.carried())):
+            return None
+        for path in carried - chain.marked - appended.keys():  # Native code's have had no mark so far.
+            if not owned.is_adopted(path):
+                owned.mark(path, chain.job)
+        chain.marked = carried
+        _chain, links = chain, [link.ref._id for link in chain.links]
+        paths = {path: is_tree for path, is_tree in OwnFiles.paths() if path in carried}
+        return Saved(
+            job=chain.job,
+            links=links,
+            tail=chain.tail,
+            paths=paths,
+            unique=owned.unique & carried,
+            mounts=_mounts,
+            temporary=temporary,
+            displaced=dict(owned.displaced) if owned.has_displaced() else {},
+            appended=appended,
+            former=list(_former),
+            tracker=segments.tracker(),
+        )
+
+
+def _extend(chain: _Chain) -> None:
+    """What did not fit is not soon tried again, since it would fill the disks each time."""
+    global _refused
+    size_bytes = OwnFiles.listed_bytes()
+    try:
+        if _refused and size_bytes > _refused[0] // 2 and time.monotonic() < _refused[1]:
+            raise _NoRoomError
+        chain.extend()
+    except _NoRoomError:
+        if not _refused or time.monotonic() >= _refused[1] or size_bytes <= _refused[0] // 2:
+            _refused = size_bytes, time.monotonic() + _NO_ROOM_REST_S
+        chain.links.clear()
+        raise _NoRoomError(f"the disks have no room for the {size_bytes >> 20} MB of files that it has made") from None
+
+
+def not_carried(saved: Saved | None, paths: list[str]) -> list[str]:
+    """Of these, for the checkpoint that has just been saved."""
+    carried = set(OwnFiles.carried()) if saved else ()
+    return [path for path in paths if not carried or disks.place_of(path) not in carried]
+
+
+def _disown_shared_logs() -> dict[str, int]:
+    """Returns what is known of the other logs."""
+    for path, size_bytes in list(owned.appended.items()):
+        with contextlib.suppress(OSError):
+            if os.stat(path).st_size > size_bytes + handles.appended_bytes(path):
+                del owned.appended[path]
+                OwnFiles.remove(path)
+    return dict(owned.appended)
+
+
+def _is_private(point: str, disk: disks.Disk) -> bool:
+    """Whether other nodes lack it. Those of one host have one root, which could be lost only with all of their logs."""
+    global _is_alone
+    if not disk or point != os.sep:
+        return bool(disk)
+    if _is_alone is None or (_is_alone[0] and time.monotonic() > _is_alone[1]):
+        hosts = {node["host"] for node in contents.apart(contents.session.describe)}
+        _is_alone = len(hosts) == 1, time.monotonic() + _MEMBERS_TRUSTED_S
+    return not _is_alone[0]
+
+
+def put_back(saved: Saved) -> Outcome:
+    """Before anything of the job's runs, or has a file opened for it."""
+
+    def links() -> Iterator[bytes]:
+        yield from (contents.fetch(adopt(link)) for link in saved.links)
+        yield saved.tail
+
+    with unrecorded():
+        if saved.tracker:
+            segments.end_tracker(*saved.tracker)
+        owned.displaced.clear()
+        listing = {path: entry for link in links() for path, entry in OwnFiles.entries(link)}
+        restore = _Restore(saved, {path: entry for path, entry in sorted(listing.items()) if entry})
+        try:
+            restore.make_places()
+            for link in links() if restore.drafts else ():
+                OwnFiles.apply(link, restore.drafts)
+            return restore.finish()
+        finally:
+            for draft in restore.drafts.values():
+                with contextlib.suppress(FileNotFoundError):
+                    os.remove(draft)
+
+
+class _Restore:
+    def __init__(self, saved: Saved, listing: dict[str, FileEntry]) -> None:
+        self._saved, self._listing = saved, listing
+        self._made: dict[str, str] = {}
+        """By the path that it had, where each is made again."""
+        self._in_place: set[str] = set()
+        self._newly_displaced: list[str] = []
+        self._hidden_in = functools.cache(_hidden_in)
+        self.drafts: dict[str, str] = {}
+        """A file is given its name only once it is whole, and only if that is still free."""
+
+    def make_places(self) -> None:
+        for path, entry in self._listing.items():
+            segments.take_back(path, entry.inode, entry.born_ns)
+            found = _stamp_of(path)
+            if found and found[:2] == (entry.inode, entry.born_ns):
+                self._in_place.add(path)
+            elif self._is_lost(path, entry, is_absent=found is None):
+                self._make(path, entry, found)
+
+    def _is_lost(self, path: str, entry: FileEntry, *, is_absent: bool) -> bool:
+        """If not, it has been removed or replaced since, by the job or by another, and so it stays."""
+        folder = os.path.dirname(path)
+        if disks.is_debugging():  # With a private view of the disks, it is given what it would otherwise miss.
+            return is_absent and not disks.is_guarded and not segments.is_segment(path)
+        if folder in self._made or disks.is_lost(path, disks.disk_among(self._saved.mounts, path)):
+            return True
+        if self._was_set_aside(path, entry):
+            return True
+        if entry.is_mapped:
+            return is_absent or segments.is_segment(path)
+        return is_absent and folder in self._saved.temporary and disks.is_emptied(folder, entry.born_ns)
+
+    def _was_set_aside(self, path: str, entry: FileEntry) -> bool:
+        """By a replay that had begun to make it again, and was given up for a cut in reserve."""
+        prefix = os.path.basename(owned.hidden_name(path, self._saved.job)) + "-"
+        folders = map(str, PurePath(path).parents)
+        places = (os.path.join(it, name) for it in folders for name in self._hidden_in(it) if name.startswith(prefix))
+        return any(found and found[:2] == (entry.inode, entry.born_ns) for found in map(_stamp_of, places))
+
+    def _make(self, path: str, entry: FileEntry, found: _Stamp | None) -> None:
+        is_folder = stat.S_ISDIR(entry.mode)
+        if found and self._is_left_over(path, found, is_folder=is_folder):
+            owned.set_aside(path, self._saved.job)
+        elif found and (os.path.isdir(path) if is_folder else path in self._saved.appended):
+            self._in_place.update([path] if is_folder else [])
+            return  # A folder may have the files of others too, and a log goes on in each machine's own.
+        os.makedirs(folder := os.path.dirname(path), exist_ok=True)
+        self._made[path] = path
+        if stat.S_ISREG(entry.mode):
+            self.drafts[path] = os.path.join(folder, f".upwell-draft-{os.urandom(8).hex()}")
+            os.close(os.open(self.drafts[path], os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
+        elif is_folder:
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(path, 0o700)
+        else:
+            os.symlink(entry.target or "", self._displace(path) if disks.exists(path) else path)
+
+    def _is_left_over(self, path: str, found: _Stamp, *, is_folder: bool) -> bool:
+        """Whether what has the path here is the job's own, from another attempt."""
+        if path in self._saved.displaced.values() or path in self._saved.unique:
+            return True
+        return not is_folder and (found in self._saved.former or owned.is_marked(path, self._saved.job))
+
+    def _displace(self, path: str) -> str:
+        self._newly_displaced.append(path)
+        self._made[path] = owned.displace(path, self._saved.job)
+        return self._made[path]
+
+    def finish(self) -> Outcome:
+        for path, draft in self.drafts.items():
+            entry = self._listing[path]
+            owned.mark(draft, self._saved.job)
+            disks.flush(draft)
+            try:
+                os.link(draft, path)
+            except FileExistsError:
+                if entry.is_mapped and not segments.is_segment(path) and _are_equal(draft, path):
+                    continue  # Each machine has a copy of it.
+                os.link(draft, self._displace(path))
+            os.utime(draft, ns=(entry.modified_ns, entry.modified_ns))
+            os.chmod(draft, stat.S_IMODE(entry.mode))
+        for path in reversed(self._made):
+            if stat.S_ISDIR(mode := self._listing[path].mode):
+                os.chmod(path, stat.S_IMODE(mode))
+        made = list(self._made.values())
+        OwnFiles.sync([os.path.dirname(place) for place in made])
+        left = [_stamp(self._listing[path]) for path in self.drafts]
+        former, displaced = [*self._saved.former, *left][-_MAX_FORMER_FILES:], self._saved.displaced | owned.displaced
+        in_place = {path: self._saved.paths.get(path, False) for path in (*self._in_place, *made)}
+        unique, appended = self._saved.unique, self._saved.appended
+        return Outcome(made, displaced, self._newly_displaced, in_place, unique, appended, former, owned.starts_over)
+
+
+def _hidden_in(folder: str) -> list[str]:
+    with contextlib.suppress(OSError):
+        return list(filter(owned.is_hidden, posix.listdir(folder)))
+    return []
+
+
+def _stamp(entry: FileEntry) -> _Stamp:
+    return entry.inode, entry.born_ns, entry.size_bytes, entry.modified_ns
+
+
+def _stamp_of(path: str) -> _Stamp | None:
+    with contextlib.suppress(OSError):
+        status = os.lstat(path)
+        return status.st_ino, disks.birth_of(path) or 0, status.st_size, status.st_mtime_ns
+    return None
+
+
+def _are_equal(one: str, other: str) -> bool:
+    import filecmp
+
+    with contextlib.suppress(OSError):
+        return not os.path.islink(other) and filecmp.cmp(one, other, shallow=False)
+    return False
+
+
+def take_back(outcome: Outcome) -> None:
+    """The job cannot be restored here after all."""
+    with unrecorded():
+        for place in reversed(outcome.rebuilt):
+            with contextlib.suppress(OSError):
+                os.rmdir(place) if disks.is_folder(place) else os.remove(place)
+
+
+def go_on(outcome: Outcome | None) -> None:
+    """In the process that runs the job from now on."""
+    with unrecorded():
+        for path, _ in OwnFiles.paths():
+            if disks.is_lost(path, disks.disk_among(_mounts, path)):
+                OwnFiles.remove(path)
+        for noted in owned.rebuilt, owned.displaced, maps.put_back:
+            noted.clear()
+        OwnFiles.set_displaced(outcome.displaced if outcome else {})
+        OwnFiles.set_rebuilt(outcome.rebuilt if outcome else [])
+        if outcome is None:
+            owned.starts_over = False
+            return
+        for path, is_tree in outcome.in_place.items():
+            OwnFiles.add(path, is_tree=is_tree)
+        owned.note_use()
+        owned.rebuilt.update(outcome.rebuilt)
+        owned.displaced.update(outcome.displaced)
+        owned.appended.update(outcome.appended)
+        owned.unique.update(outcome.unique)
+        maps.put_back.update(outcome.rebuilt)
+        _former[:], owned.starts_over = outcome.former, outcome.starts_over
+        for path in outcome.newly_displaced:
+            owned.warn_of_displacement(path)
+        for path in outcome.rebuilt if _mounts else ():
+            if segments.is_segment(path) and disks.is_lost(path, disks.disk_among(_mounts, path)):
+                segments.warn_of_move(path)

@@ -1,0 +1,1 @@
+"""Checkpoints that are pickles of an actor's state."""

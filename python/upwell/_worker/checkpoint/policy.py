@@ -1,0 +1,80 @@
+"""Decides what is saved with an actor's reply: nothing but its inputs, a checkpoint, or a cut."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from upwell._core import ref_futures
+from upwell._native import Noise, Recorder
+from upwell._worker.effects import gpus
+from upwell._worker.effects.files import maps
+from upwell._worker.replay import outside
+
+if TYPE_CHECKING:
+    from upwell._drill.probe import Probe
+    from upwell._native import Outgoing, Run
+    from upwell._worker.checkpoint.image.imaging import Snapshotter
+    from upwell._worker.run.actors import HostedActor
+
+_is_worth_a_look, _take_noise = Recorder.is_worth_a_look, Noise.take_at_reply
+_replace_has_read = Noise.replace_has_read
+
+
+class CheckpointPolicy:
+    def __init__(self, snapshots: Snapshotter, probe: Probe | None) -> None:
+        self._snapshots, self._probe = snapshots, probe
+
+    def with_reply(self, actor: HostedActor, run: Run, checkpoint: Outgoing | None) -> Outgoing | None:
+        """For a step that has run alone, and may have a `checkpoint` already. An image is kept before this returns."""
+        if gpus.are_present and not actor.uses_gpu:
+            actor.look_for_gpu()
+        is_due = self._is_due(actor, run)
+        if _replace_has_read(False) and Recorder.is_recording():
+            outside.touch_unrecorded()
+        if _is_worth_a_look():
+            is_due = is_due or (self._snapshots.locked_files.has_others() and actor.has_images_with_replies())
+            checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
+        if is_due and not run.finished:
+            checkpoint = actor.save_for_reply()
+        if ref_futures.resolvers and ref_futures.are_any_awaited():
+            self._snapshots.cuts.begin()  # Their callbacks will race with the next calls.
+        return checkpoint
+
+    def is_due_when_alone(self, actor: HostedActor, run: Run) -> bool:
+        """For a call that may overlap others. Its checkpoint goes with the next reply that does not."""
+        if gpus.are_present:
+            actor.look_for_gpu()
+        if _is_noisy(actor):
+            self._snapshots.cuts.begin(is_needed=True)
+            actor.has_unsaved_noise |= actor.is_due_for_noise(run)
+        is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable and actor.uses_pickles()
+        return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
+
+    def _is_due(self, actor: HostedActor, run: Run) -> bool:
+        """Whether a replay of the step might not come to the same state."""
+        needs_pickle = run.kind == "constructor" and actor.is_due_at_birth(run)
+        is_noisy, locked = _is_noisy(actor), self._snapshots.locked_files
+        if is_noisy and (not actor.has_images_with_replies() or self._snapshots.cuts.cover_outputs()):
+            self._snapshots.cuts.begin(is_needed=True)
+            is_noisy = actor.is_due_for_noise(run) and not self._snapshots.cuts.can_be_had()
+        return bool(
+            needs_pickle
+            or actor.settings.checkpoint == "every_call"
+            or (is_noisy and actor.is_due_for_noise(run))
+            or (self._probe is not None and self._probe.wants_checkpoint(actor))
+            or (actor.uses_gpu and actor.is_due_for_gpu(run))
+            or (actor.watch is not None and actor.watch.is_due())
+            or ((maps.paths or self._snapshots.open_files.maps) and self._have_maps_outrun_image(actor))
+            or (locked.files and (locked.has_changed() or locked.has_let_go()) and actor.has_images_with_replies())
+        )
+
+    def _have_maps_outrun_image(self, actor: HostedActor) -> bool:
+        # The reply's cut holds them. A segment's maker was seen to be replayed in spite of cuts.
+        if Noise.has_net() and self._snapshots.cuts.cover_outputs() and not maps.has_segments():
+            return False
+        return actor.has_images_with_replies() and self._snapshots.open_files.have_maps_outrun_image()
+
+
+def _is_noisy(actor: HostedActor) -> bool:
+    """Since it was last asked."""
+    return _take_noise() | actor.asks_who_it_is | actor.needs_saving_for_finalizers()

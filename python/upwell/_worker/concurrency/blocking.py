@@ -1,0 +1,206 @@
+"""Makes synchronisation points of all the ways in which the user's code waits.
+
+Locks and queues are changed by their types, so those that exist already are too, and all keep their class. Nothing is
+changed until an actor takes turns, and a library's own waits stay as they are.
+"""
+
+from __future__ import annotations
+
+import _queue
+import _thread
+import ctypes
+import functools
+import gc
+import queue
+import sys
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, _base
+from typing import TYPE_CHECKING, Any
+
+from upwell._core.recording import after_pause, pause
+from upwell._worker.concurrency import own_loops, requests
+from upwell._worker.effects import clocks
+from upwell._worker.patching.user_code import users_request
+from upwell._worker.replay.spawning import here
+
+if TYPE_CHECKING:
+    from upwell._worker.concurrency.turns import Turns
+
+
+def intercept(turns: Turns) -> None:
+    _intercept_lock(_thread.LockType, turns, lambda lock: not lock.locked())
+    _intercept_lock(_thread.RLock, turns, lambda lock: repr(lock).startswith("<unlocked"))
+    _intercept_conditions(turns)
+    _intercept_simple_queues(turns)
+    _intercept_threads()
+    _order_futures()
+    threading._time = queue.time = _timeout_clock  # type: ignore[attr-defined]
+    clocks.sleep_instead = _sleep
+    after_pause.append(_end_pause)
+    requests.intercept()
+    own_loops.watch()
+
+
+def _replace(kind: type, **methods: Any) -> None:
+    """As `setattr`, which a built-in type refuses."""
+    gc.get_referents(vars(kind))[0].update(methods)
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(kind))
+
+
+def _telling(turns: Turns, free: Callable[..., Any]) -> Callable[..., Any]:
+    waiters = turns.waiters
+
+    def free_and_tell(thing: Any, *args: Any) -> Any:
+        result = free(thing, *args)
+        if id(thing) in waiters:
+            turns.wake_waiter(thing)
+        return result
+
+    return free_and_tell
+
+
+def _intercept_lock(kind: Any, turns: Turns, is_free: Callable[[Any], bool]) -> None:
+    take = kind.acquire
+
+    def acquire(lock: Any, blocking: bool = True, timeout: float = -1) -> bool:
+        strand = here.strand
+        if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
+            return take(lock, blocking, timeout)  # type: ignore[no-any-return]
+        strand.reach(request, may_yield=True)
+        try:
+            if not strand.part.turns and take(lock, False):
+                return True
+            limit = 0 if not blocking else None if timeout < 0 else timeout
+            return strand.wait(lock, lambda: take(lock, False), lambda: is_free(lock), limit)
+        finally:
+            strand.go_on()
+
+    _replace(
+        kind,
+        acquire=acquire,
+        __enter__=acquire,
+        release=_telling(turns, kind.release),
+        __exit__=_telling(turns, kind.__exit__),
+    )
+
+
+def _intercept_conditions(turns: Turns) -> None:
+    reentrant: Any = _thread.RLock
+    restore = reentrant._acquire_restore
+
+    def acquire_restore(lock: Any, state: tuple[int, int]) -> None:
+        strand = here.strand
+        if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
+            return restore(lock, state)  # type: ignore[no-any-return]
+        strand.reach(request)
+        strand.wait(lock, lambda: lock.acquire(False), lambda: repr(lock).startswith("<unlocked"), None, may_halt=False)
+        for _ in range(state[0] - 1):
+            lock.acquire()
+        strand.go_on()
+
+    _replace(reentrant, _acquire_restore=acquire_restore, _release_save=_telling(turns, reentrant._release_save))
+
+    def of_lock(name: str, default: Any, condition: Any) -> Any:
+        return getattr(condition._lock, name, None) or default.__get__(condition)
+
+    # Each condition has bound these to its lock as it was made, which may have been before they were replaced.
+    for name in ("acquire", "release", "_acquire_restore", "_release_save"):
+        getter = functools.partial(of_lock, name, vars(threading.Condition).get(name))
+        setattr(threading.Condition, name, property(getter, lambda _condition, _method: None))
+
+
+def _intercept_simple_queues(turns: Turns) -> None:
+    kind: Any = _queue.SimpleQueue
+    take, give = kind.get, _telling(turns, kind.put)
+
+    def get(items: Any, block: bool = True, timeout: float | None = None) -> Any:
+        strand = here.strand
+        if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
+            return take(items, block, timeout)
+        strand.reach(request, may_yield=True)
+        try:
+            strand.wait(items, lambda: not items.empty(), lambda: not items.empty(), timeout if block else 0)
+            return take(items, False)
+        finally:
+            strand.go_on()
+
+    def put(items: Any, item: Any, block: bool = True, timeout: float | None = None) -> None:
+        strand = here.strand
+        # The garbage collector puts None in an executor's queue, at no fixed point.
+        if item is None or strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
+            return give(items, item)  # type: ignore[no-any-return]
+        strand.reach(request)
+        give(items, item)
+        strand.go_on()
+
+    _replace(kind, get=get, put=put, put_nowait=put)
+
+
+def _intercept_threads() -> None:
+    """A thread has ended when its strand has, which the operating system learns a little later."""
+    join_for_real, is_alive_for_real = threading.Thread.join, threading.Thread.is_alive
+
+    def join(thread: threading.Thread, timeout: float | None = None) -> None:
+        strand, other = here.strand, getattr(thread, "_upwell_strand", None)
+        if other is not None and other.is_over and strand is None:
+            return None
+        if strand is None or other is None or other is strand or strand.is_pinned:
+            return join_for_real(thread, timeout)
+        strand.reach(users_request(sys._getframe(1)) or True)
+        strand.wait(other, lambda: other.is_over, lambda: other.is_over, timeout and max(timeout, 0))
+        strand.go_on()
+
+    def is_alive(thread: threading.Thread) -> bool:
+        strand = getattr(thread, "_upwell_strand", None)
+        return not strand.is_over if strand else is_alive_for_real(thread)
+
+    threading.Thread.join, threading.Thread.is_alive = join, is_alive  # type: ignore[assignment, method-assign]
+
+
+def _order_futures() -> None:
+    """`as_completed` and `wait` keep futures in sets, whose order would otherwise follow their addresses."""
+    initialise = Future.__init__
+
+    def number(future: Any) -> None:
+        initialise(future)
+        if (strand := here.strand) and users_request(sys._getframe(1)):
+            future._upwell_hash = strand.next_hash()
+
+    _base.id = hash  # type: ignore[attr-defined]  # It takes the locks of futures in that order.
+    Future.__init__ = number  # type: ignore[assignment, method-assign]
+    Future.__hash__ = lambda self: vars(self).get("_upwell_hash") or id(self) >> 4  # type: ignore[method-assign]
+
+
+def _timeout_clock() -> float:
+    strand = here.strand
+    return strand.waited_s if strand and not strand.is_pinned and users_request(sys._getframe(1)) else time.monotonic()
+
+
+def _sleep(seconds: float) -> bool:
+    strand = here.strand
+    if strand is None or strand.is_pinned or not seconds >= 0 or not users_request(sys._getframe(1)):
+        return False
+    if pause.hides_noise and not strand.is_background:
+        return False  # The user has paused the recording, so a replay may sleep more often or less, as a library may.
+    is_polling = pause.hides_noise and not strand.loop
+    strand.reach_unrecorded(is_end=False) if is_polling else strand.reach()
+    try:
+        if is_polling and strand.has_gone_on_here():
+            return False
+        strand.wait(strand.name, _never, _never, max(seconds, 1e-9))
+        return True
+    finally:
+        strand.go_on()
+
+
+def _end_pause() -> None:
+    """A replay that has slept less takes the turns of the other sleeps here."""
+    if (strand := here.strand) and strand.is_background and not strand.loop and not strand.is_pinned:
+        strand.reach_unrecorded(is_end=True)
+        strand.go_on()
+
+
+def _never() -> bool:
+    return False

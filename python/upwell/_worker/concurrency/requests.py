@@ -1,0 +1,163 @@
+"""Makes synchronisation points of a strand's requests to the engine.
+
+Whatever it makes, it makes in a turn, so a replay finds the history of the actor's background in the same order. It
+then waits beside the other strands. The node records a step's choices, and those of the background are among the turns.
+"""
+
+from __future__ import annotations
+
+import _thread
+import contextlib
+import gc
+from collections.abc import Callable
+from concurrent.futures import Future, InvalidStateError
+from typing import TYPE_CHECKING, Any
+
+from upwell._core import ref_futures
+from upwell._core.errors import is_error
+from upwell._core.recording import unrecorded
+from upwell._native import Performer, Session
+from upwell._worker.concurrency import finalizing
+from upwell._worker.replay.spawning import here
+
+if TYPE_CHECKING:
+    from upwell._worker.concurrency.logical_threads import Strand
+
+_begin_batch, _end_batch = Session.begin_batch, Session.end_batch
+
+
+def intercept() -> None:
+    gc.callbacks.append(finalizing.note_phase)
+    for name in ("submit", "put"):
+        _wrap(Session, name, _make)
+    for name in ("kill", "lookup", "list_names", "group_layout"):
+        _wrap(Session, name, _show)
+    _wrap(Performer, "yield_item", _show)
+    _wrap(Session, "get_one", _get_one)
+    _wrap(Session, "get", _get)
+    _wrap(Session, "wait", _wait)
+    _wrap(Session, "begin_batch", _open_batch)
+    _wrap(Session, "end_batch", _close_batch)
+    _wrap(ref_futures, "future_of", _relay)
+
+
+def _wrap(owner: Any, name: str, in_turn: Callable[..., Any]) -> None:
+    original = getattr(owner, name)
+
+    def request(*args: Any) -> Any:
+        strand = here.strand
+        if strand is None or strand.is_pinned:
+            return original(*args)
+        if here.is_collecting and strand.turns.is_recorded:
+            return finalizing.request(strand, name, original, *args)
+        try:
+            return in_turn(strand, original, *args)
+        finally:
+            strand.go_on()
+
+    setattr(owner, name, request)
+
+
+def _show(strand: Strand, request: Callable[..., Any], *args: Any) -> Any:
+    strand.pin()
+    return request(*args)
+
+
+def _make(strand: Strand, make: Callable[..., Any], session: Session, *args: Any) -> Any:
+    strand.pin()
+    if strand.open_batches or strand.is_alone():
+        return make(session, *args)
+    if not strand.is_background and any(type(each) is bytes for each in args):
+        # Its step has a history of its own, and nobody can change what it sends.
+        strand.reach()
+        return strand.step_out(lambda: make(session, *args))
+    _begin_batch(session)
+    try:
+        return make(session, *args)
+    finally:
+        strand.reach()
+        strand.step_out(lambda: _end_batch(session))
+
+
+def _open_batch(strand: Strand, begin: Callable[..., None], session: Session) -> None:
+    strand.reach()
+    strand.open_batches += 1
+    begin(session)
+
+
+def _close_batch(strand: Strand, end: Callable[..., None], session: Session) -> None:
+    strand.reach()
+    strand.open_batches -= 1
+    strand.step_out(lambda: end(session))
+
+
+def _read(strand: Strand, ask: Callable[[], Any]) -> Any:
+    strand.halt_in_place_of_read()
+    try:
+        return strand.step_out(ask)
+    finally:
+        strand.halt_if_due()
+
+
+def _get_one(strand: Strand, get_one: Callable[..., Any], session: Session, ref: Any) -> Any:
+    strand.reach()
+    return _read(strand, lambda: get_one(session, ref))
+
+
+def _get(strand: Strand, get: Callable[..., Any], session: Session, refs: list[Any], timeout_s: float | None) -> Any:
+    strand.reach()
+    if not strand.is_background:
+        return _read(strand, lambda: get(session, refs, timeout_s))
+
+    def ask() -> tuple[Any, Any]:
+        """The answer, and either whether it was late or the place of the ref whose error it is."""
+        if (payloads := get(session, refs, timeout_s)) is None or not any(map(is_error, payloads)):
+            return payloads, payloads is None
+        if len(payloads) == len(refs):
+            return payloads, [next(place for place, it in enumerate(payloads) if is_error(it))]
+        distinct = list(dict.fromkeys(refs))
+        for ref in session.wait(distinct, len(distinct), 0)[0]:
+            if is_error(payload := session.get_one(ref)):
+                return [payload], [refs.index(ref)]
+        return payloads, False
+
+    def again(ending: Any) -> tuple[Any, Any]:
+        asked = [refs[ending[0]]] if type(ending) is list else refs
+        return None if ending is True else get(session, asked, None), ending
+
+    return strand.step_out(ask, again, note=lambda answer: answer[1])[0]
+
+
+def _wait(strand: Strand, wait: Callable[..., Any], session: Session, refs: list[Any], *limits: Any) -> Any:
+    def again(places: set[int] | None) -> Any:
+        if places is None:  # It raised.
+            return wait(session, refs, *limits)
+        ready = [ref for place, ref in enumerate(refs) if place in places]
+        return ready, [ref for place, ref in enumerate(refs) if place not in places]
+
+    def note(answer: tuple[list[Any], list[Any]]) -> set[int]:
+        ready = set(answer[0])
+        return {place for place, ref in enumerate(refs) if ref in ready}
+
+    strand.reach()
+    if not strand.is_background:
+        return _read(strand, lambda: wait(session, refs, *limits))
+    return strand.step_out(lambda: wait(session, refs, *limits), again, note)
+
+
+def _relay(strand: Strand, future_of: Callable[[Any], Future[Any]], ref: Any) -> Future[Any]:
+    """The future is settled in a turn of its own, and so are its callbacks called."""
+    courier = strand.child("the future of a ref")
+    future: Future[Any] = Future()
+    vars(future)["_upwell_hash"] = strand.next_hash()
+
+    def settle(arrived: Future[Any]) -> None:
+        courier.begin_in_background()
+        with contextlib.suppress(InvalidStateError):  # Its owner has cancelled it.
+            error = arrived.exception()
+            future.set_result(arrived.result()) if error is None else future.set_exception(error)
+        courier.end()
+
+    with unrecorded():
+        future_of(ref).add_done_callback(lambda arrived: _thread.start_new_thread(settle, (arrived,)))
+    return future

@@ -1,0 +1,128 @@
+"""A threaded actor has a pool of threads for each concurrency group, and each of its calls is a strand.
+
+A replay runs each call on the thread that it had, since a thread may keep state of its own.
+"""
+
+from __future__ import annotations
+
+import _thread
+import collections
+import functools
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures.thread import _threads_queues
+from typing import TYPE_CHECKING, Any
+
+from upwell._remote.interface import ActorExit
+from upwell._worker.concurrency.calls import Call, Overlap, Stage
+from upwell._worker.concurrency.schedule import Lane
+from upwell._worker.replay import unwinding
+from upwell._worker.replay.spawning import here
+from upwell._worker.run.task_context import Performance, complete
+
+if TYPE_CHECKING:
+    from upwell._native import Run, Session
+    from upwell._remote.extras import Concurrency
+    from upwell._worker.concurrency.turns import Turns
+
+# Otherwise a child that a call forks tries to join its own thread as it ends, and its status is 1.
+os.register_at_fork(after_in_child=_threads_queues.clear)  # type: ignore[attr-defined]
+
+
+class _Pool:
+    def __init__(self, group: str, size: int, turns: Turns) -> None:
+        self._group, self._size, self._script = group, size, turns.script
+        self._lock = _thread.allocate_lock()
+        self._threads: dict[int, ThreadPoolExecutor] = {}
+        self._loads: collections.Counter[int] = collections.Counter()
+        self._waiting: collections.deque[Callable[[Lane], None]] = collections.deque()
+
+    def submit(self, step: bytes, serve: Callable[[Lane], None]) -> None:
+        with self._lock:
+            if lane := self._script.take_lane(step):
+                self._start(lane[1], serve)
+            else:
+                self._waiting.append(serve)
+            self._fill()
+
+    def _fill(self) -> None:
+        """A new call waits for the replay to end, so it must keep out of the way of those that are yet to come."""
+        for number in range(self._size):
+            if not self._waiting or len(self._loads) == self._size:
+                return
+            if number not in self._loads and not self._script.owed[self._group, number]:
+                self._start(number, self._waiting.popleft())
+
+    def _start(self, number: int, serve: Callable[[Lane], None]) -> None:
+        if number not in self._threads:
+            self._threads[number] = ThreadPoolExecutor(1, f"upwell-{self._group}-{number}")
+        self._loads[number] += 1
+        self._threads[number].submit(self._work, number, [serve])
+
+    def _work(self, number: int, next_up: list[Callable[[Lane], None]]) -> None:
+        """In a list, so that nothing holds a call's arguments once it is over."""
+        lane = self._group, number
+        while True:
+            next_up.pop()(lane)
+            with self._lock:
+                if not self._waiting or self._loads[number] > 1 or self._script.owed[lane]:
+                    self._loads[number] -= 1
+                    if not self._loads[number]:
+                        del self._loads[number]
+                    return self._fill()
+                next_up.append(self._waiting.popleft())
+
+
+class Threads(Overlap):
+    def __init__(self, session: Session, stage: Stage, concurrency: Concurrency, turns: Turns) -> None:
+        super().__init__(session, stage, concurrency, turns)
+        self._pools = {name: _Pool(name, size, turns) for name, size in concurrency.limits.items()}
+        self._queued: dict[bytes, Call] = {}
+
+    def run_alone(self, run: Run | None, function: Callable[[], Any]) -> Any:
+        return function()
+
+    def cancel(self, step: bytes) -> None:
+        """A thread cannot be interrupted, so this affects only a call that has never begun."""
+        if not self._has_begun_before(step) and (call := self._queued.pop(step, None)):
+            self._performer.act_for(step)
+            self._performer.withdraw()
+            self._forget(call)
+
+    def _has_begun_before(self, step: bytes) -> bool:
+        return step in self.turns.script.parts or step in self.turns.strands
+
+    def _begin(self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]]) -> None:
+        self._queued[call.id] = call
+        self._pools[performance.manner.group].submit(
+            call.id, functools.partial(self._serve, call, performance, find_method)
+        )
+
+    def _serve(
+        self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]], lane: Lane
+    ) -> None:
+        if self._queued.pop(call.id, None) is None:
+            return
+        try:
+            call.enter(self._performer)
+            if self.turns.is_recorded:
+                self.turns.begin_step(call.run, lane)
+            if self._leaving:
+                return self.leave(call.id)
+            self._performer.announce()
+            self._end(call, complete(performance.perform(functools.partial(_unless_halted, call, find_method))))
+        except ActorExit:
+            self.leave(call.id)
+        except BaseException as error:
+            self._stage.die_of(error)
+        finally:
+            call.leave(self._performer, None)
+            if here.strand:
+                here.strand.end()
+
+
+def _unless_halted(call: Call, find_method: Callable[[], Callable[..., Any]]) -> Callable[..., Any]:
+    if (halt := unwinding.halts.get(call.id)) and here.strand:
+        here.strand.begin_halt(halt)
+    return find_method()

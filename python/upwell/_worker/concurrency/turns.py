@@ -1,0 +1,459 @@
+"""Lets one strand at a time run the user's code, and records their order, so that a replay can follow it.
+
+A strand hands over where it would wait anyway: for a lock, a queue, the time or the engine. If it keeps others waiting
+in between, it is preempted. So even code that leans on the interpreter's lock, and takes none of its own, is replayed
+exactly, while libraries' arithmetic and input still overlap.
+"""
+
+from __future__ import annotations
+
+import _thread
+import collections
+import contextlib
+import sys
+import time
+from types import FrameType
+from typing import TYPE_CHECKING, Any
+
+from upwell._core.process import process
+from upwell._native import CoveredChanges, Performer, Recorder, SessionLost
+from upwell._worker.concurrency import blocking
+from upwell._worker.concurrency.activity import Activity
+from upwell._worker.concurrency.logical_threads import PATIENCE_S, Strand, lock_for_real, unlock_for_real
+from upwell._worker.concurrency.positions import position_of
+from upwell._worker.concurrency.schedule import PREEMPTION, RETURN, Entry, Lane, Script
+from upwell._worker.effects.files import maps
+from upwell._worker.patching.user_code import Origin, origins, users_frames
+from upwell._worker.replay import unwinding
+from upwell._worker.replay.spawning import here
+from upwell._worker.replay.timeouts import WakingClock
+
+if TYPE_CHECKING:
+    from upwell._native import PastTurns, Run, Session
+
+# How long a strand may keep others waiting between two synchronisation points. The first is as the interpreter's.
+_SLICE_S = 0.005
+_POOLED_SLICE_S = 0.0001
+# A pooled strand that is computing first hands over after this much processor time, once its library has returned.
+_COMPUTING_SLICE_S = 0.1
+_MAX_LIBRARY_CALL_S = 1.0
+# One that is running may take further turns ahead of those that wait, until they have waited for this long.
+_FAIRNESS_S = 0.002
+# In the engine's own code or the standard library's waiting code it is about to come to one, or to end.
+_BUSY_SLICE_S = 0.05
+# An executor's job that is preempted this often between two points, or twice at one place, runs freely until the next.
+_MAX_POOLED_PREEMPTIONS = 8
+# A replay looks for the place of a preemption for this long, plus a multiple of the time that the first run took.
+_SEARCH_S = 2.0
+_SEARCH_SLOWDOWN = 20
+# Nothing tells a slow turn from one that will never end. So this is allowed, beyond a multiple of its first length.
+_TURN_PATIENCE_S = 60.0
+# The monitor looks this often, but for a while after a preemption it looks after each pooled slice.
+_TICK_S = 0.001
+_VIGILANCE_S = 0.02
+# How long a checkpoint waits for the turn that is under way.
+_FREEZE_PATIENCE_S = 0.05
+_STEP_ID_BYTES = 24
+
+
+class _Mutex(_thread.RLock):  # type: ignore[misc]
+    """Keeps the methods that `blocking` replaces."""
+
+    __enter__, __exit__ = _thread.RLock.__enter__, _thread.RLock.__exit__
+
+
+def _turn_patience_s() -> float:
+    """After a divergence a strand may well be waiting for something that nobody will do this time."""
+    return _SEARCH_S if Recorder.has_diverged() else _TURN_PATIENCE_S
+
+
+class Turns:
+    def __init__(self, session: Session, driver: str, actor: str, past: list[PastTurns], *, is_recorded: bool) -> None:
+        self.is_recorded = is_recorded
+        """An actor that is never replayed takes turns only between its event loops."""
+        self.performer = Performer(session)
+        self.background = self.performer.begin_background(driver) if is_recorded else None
+        """What a strand acts for, unless that is a step."""
+        self._session, self._driver, self._actor = session, driver, actor
+        self.script = Script(self.performer, past, is_recorded=is_recorded)
+        self.strands: dict[bytes, Strand] = {}
+        self.mutex = _Mutex()
+        self.holder: Strand | None = None
+        """Whose turn it is."""
+        self.is_wanted = False
+        """Others have been waiting, so the holder is to hand over when it can, and not to come straight back."""
+        self.is_restoring = False
+        """Strands are being brought back to where a checkpoint found them, which is no part of the script."""
+        self._is_frozen = self._may_differ = False
+        self.frozen_by: Strand | None = None
+        """The step that is taking a checkpoint as it ends."""
+        self._taken, self._taken_at, self._taken_point = 0, 0.0, (0, 0)
+        self._imported_at = self._preempted_at = 0.0
+        self._warned_of: set[str] = set()
+        self._queue: dict[Strand, float] = {}
+        """Those that wait for a turn, and since when."""
+        self.waiters: dict[int, collections.deque[Strand]] = {}
+        """By the `id` of what they wait for."""
+        self.loose: set[Strand] = set()
+        """Those that may show others what they have read without having had a turn."""
+        self._early: tuple[Strand, int] | None = None
+        """The last to have been given a turn early, and the number of that."""
+        self._activity = Activity()
+        self._alarm = _thread.allocate_lock()
+        if self.script.has_gaps or len(self.script.parts) > 1:
+            self.performer.report_unsure()
+        blocking.intercept(self)
+        self.monitor = _thread.start_new_thread(self._monitor, ())
+
+    def begin_step(self, run: Run, lane: Lane | None = None) -> None:
+        """Makes the calling thread the strand of this step, and waits for its first turn."""
+        strand = Strand(self, run.id, "__init__" if run.kind == "constructor" else run.label, is_pooled=bool(lane))
+        strand.is_finished = run.finished and not self.script.is_abandoned
+        strand.begin(lane)
+
+    def take(self, strand: Strand, kind: int, detail: Any = None, *, is_mark: bool = False) -> Any:
+        """Waits for a turn. Returns `detail`, or what stood for that in the run which is being replayed.
+
+        That run went straight on at a mark.
+        """
+        detail = self._await_turn(strand, kind, detail)
+        if strand.is_stale:
+            strand.is_stale = False
+            self.performer.act_for(self.background)
+        if strand.part.tapes:
+            strand.change_tape()
+        if maps.paths and not is_mark and not (strand.is_background and self.is_restoring):
+            maps.overlapping.look(strand.point)
+        return detail
+
+    def _await_turn(self, strand: Strand, kind: int, detail: Any) -> Any:
+        strand.is_outside = False
+        while True:
+            with self.mutex:
+                if self.holder is None and not self._is_frozen and self._next(strand) is strand:
+                    self._queue.pop(strand, None)
+                    self.holder, self.is_wanted, self._taken = strand, False, self._taken + 1
+                    self._taken_at, self._taken_point = time.monotonic(), strand.point
+                    if self.is_restoring:
+                        return detail
+                    if not self.script.turns:
+                        strand.turn_at = self.script.record(kind, strand.name, strand.point, detail)
+                        return detail
+                    entry = self.script.turns.popleft()
+                    while strand.part.turns.popleft() is not entry:
+                        pass  # Preemptions for which there was no need this time.
+                    strand.turn_at = entry.at
+                    return entry.detail
+                self._queue.setdefault(strand, time.monotonic())
+                if self._alarm.locked():
+                    unlock_for_real(self._alarm)
+            strand.doze()
+
+    def _next(self, asking: Strand | None = None) -> Strand | None:
+        """One that is running already goes ahead of those that would have to be woken, until they have waited long."""
+        if self.is_restoring:
+            return asking if asking and asking.resume else None
+        if self.script.turns:
+            return self.strands.get(self.script.turns[0].strand)
+        return asking if asking and not self.is_wanted else next(iter(self._queue), asking)
+
+    def release(self, strand: Strand) -> None:
+        if maps.paths and self.holder is strand:
+            maps.overlapping.end_turn()
+        with self.mutex:
+            strand.record_inputs()
+            if self.holder is strand:
+                self.holder = None
+                self._wake_next()
+
+    def _wake_next(self) -> None:
+        if self._queue and (due := self._next()):
+            due.wake()
+
+    def enlist(self, strand: Strand, thing: object) -> None:
+        with self.mutex:
+            self.waiters.setdefault(id(thing), collections.deque()).append(strand)
+
+    def delist(self, strand: Strand, thing: object) -> None:
+        with self.mutex:
+            self.waiters[id(thing)].remove(strand)
+            if not self.waiters[id(thing)]:
+                del self.waiters[id(thing)]
+
+    def wake_waiter(self, thing: object) -> None:
+        """It may have become ready for one of them."""
+        with self.mutex:
+            if waiters := self.waiters.get(id(thing)):
+                waiters[0].wake()
+                waiters.rotate(-1)
+
+    def wake_waiters(self, thing: object) -> None:
+        for _ in range(len(self.waiters.get(id(thing), ()))):
+            self.wake_waiter(thing)
+
+    def unwind(self, step: bytes) -> None:
+        """For any thread. A call that has yet to begin finds out for itself."""
+        with self.mutex:
+            if (strand := self.strands.get(step)) is None or (strand.halt and strand.halt.strand):
+                return
+            halt = strand.halt = unwinding.halt_of(self.performer, step)
+            halt.follow(strand)
+            strand.wake()
+            if not strand.is_pinned and (frames := users_frames(sys._current_frames().get(strand.ident))):
+                strand.trap.set(frames[0])
+        if not self.script.turns and not halt.has_raised:
+            self.performer.end_reads(step)
+
+    def freeze(self) -> bool:
+        """Lets no more turns begin until `thaw`. Returns whether none is under way, and the replay is over."""
+        self._is_frozen, self.frozen_by, deadline = True, here.strand, time.monotonic() + _FREEZE_PATIENCE_S
+        while time.monotonic() < deadline:
+            with self.mutex:
+                if self.holder is self.frozen_by:
+                    return not self.script.turns
+            time.sleep(_POOLED_SLICE_S)
+        return False
+
+    def are_all_waiting(self) -> bool:
+        """For a lock, the time, mail or a turn, and so none for the node."""
+        with self.mutex:
+            strands = list(self.strands.values())
+            return all(it.is_ready or it in self._queue or (it.loop and it.loop.mailbox.is_idle) for it in strands)
+
+    def come_back(self, past: list[PastTurns]) -> None:
+        """In a process that has been restored from an image, which was taken with the turns frozen."""
+        with self.mutex:
+            self.background = self.performer.begin_background(self._driver)
+            parts = self.script.parts
+            parts.clear()
+            parts.update((name, strand.part) for name, strand in self.strands.items())
+            self.script.load(past)
+            if self.script.has_gaps or sum(bool(part.turns or part.readings) for part in parts.values()) > 1:
+                self.performer.report_unsure()
+            for name, strand in self.strands.items():
+                del parts[name]
+                strand.is_stale = True
+                strand.wake()
+                if strand.loop:
+                    strand.loop._write_to_self()
+            if self._alarm.locked():
+                unlock_for_real(self._alarm)
+
+    def thaw(self) -> None:
+        if self._is_frozen or self.is_restoring:
+            with self.mutex:
+                self._is_frozen = self.is_restoring = False
+                self._wake_next()
+
+    def diverge(self, strand: Strand | None, how: str, *, is_loss: bool = False) -> None:
+        """The node ends the actor, unless that is to go on regardless. It then does so without its script.
+
+        Raw input comes in other rounds each time, which matters only if a reply shows it, or if some is lost.
+        """
+        with self.mutex:
+            if not self._may_differ and (is_loss or not self.script.has_raw_input):
+                self.performer.report_divergence(f"{strand.label} {how}" if strand else how)
+            self._abandon_script()
+
+    def go_another_way(self) -> None:
+        """As after a marker or raw input. A loop could not tell whose mail and timers it is given next."""
+        with self.mutex:
+            self._may_differ = True
+            if (strand := here.strand) and strand.loop and (strand.part.turns or strand.part.readings):
+                self._abandon_script()
+
+    def leave_out(self, strand: Strand) -> None:
+        """The calling thread's, which takes no more turns. The others keep theirs."""
+        with self.mutex:
+            self.script.turns = collections.deque(it for it in self.script.turns if it.strand != strand.name)
+            strand.part.turns.clear()
+            strand.part.readings.clear()
+            strand.trap.clear()
+            self.loose.add(strand)
+            here.strand, strand.is_outside = None, True
+            self.release(strand)
+            self._wake_next()
+
+    def _abandon_script(self) -> None:
+        with self.mutex:
+            self.script.abandon([each.part for each in self.strands.values()])
+            for each in self.strands.values():
+                each.is_finished = False
+                each.wake()
+
+    def warn(self, topic: str, text: str) -> None:
+        if topic not in self._warned_of and self.is_recorded:
+            self._warned_of.add(topic)
+            self._session.warn_once(self._driver, f"{topic}:{self._actor}", f"The actor {self._actor} {text}")
+
+    def warn_of_conversation(self, channel: str) -> None:
+        self.warn(
+            "conversation",
+            f"may not be recovered exactly: it reads {channel} beside other calls or threads, which is not recorded. "
+            'Have a task or a plain actor do the reading, or give it recovery="restart".',
+        )
+
+    def _monitor(self) -> None:
+        """Watches for as long as any strand waits for a turn."""
+        seen, since, clock, stopped_s = None, 0.0, WakingClock(), 0.0
+        with contextlib.suppress(SessionLost):
+            while True:
+                if not self._queue and not self.script.turns:
+                    lock_for_real(self._alarm)
+                with self.mutex:
+                    holder, now, awake = self.holder, time.monotonic(), clock.elapsed_s()
+                    if seen != (seen := (self._taken, holder and holder.point)):
+                        is_new_turn = holder and holder.point == self._taken_point
+                        since = clock.reading_at(self._taken_at) if is_new_turn else awake
+                    since = min(since - stopped_s + (stopped_s := process.stopped_s), awake)
+                    is_in_store = maps.paths and holder and holder.ident in CoveredChanges.threads()
+                    if self.is_restoring or (self._is_frozen and not holder) or is_in_store:
+                        since = awake
+                    elif self.script.turns or (holder and (holder.part.turns or holder.is_finished)):
+                        self._watch_replay(holder, awake - since)
+                    elif self._queue and not self._is_frozen:
+                        self.is_wanted = now - next(iter(self._queue.values())) > _FAIRNESS_S
+                        if holder:
+                            self._watch(holder, awake - since)
+                        else:
+                            self._wake_next()
+                time.sleep(_POOLED_SLICE_S if now - self._preempted_at < _VIGILANCE_S else _TICK_S)
+
+    def _watch(self, holder: Strand, held_s: float) -> None:
+        if holder.is_pinned or held_s < (_POOLED_SLICE_S if holder.is_pooled or len(self._queue) > 1 else _SLICE_S):
+            return
+        is_call, computed_s = self._is_call(holder), self._computed_s(holder)
+        slice_s = _MAX_LIBRARY_CALL_S if holder.must_yield else _SLICE_S if holder.is_long else _COMPUTING_SLICE_S
+        if computed_s is not None and computed_s < slice_s:
+            return
+        if holder.must_yield:
+            holder.preempted_at.append(None)
+            return self._preempt(holder)
+        top = sys._current_frames()[holder.ident]
+        frames = users_frames(top)
+        is_between_steps = holder.thread is None or holder.is_in_round
+        is_busy = origins[top.f_code.co_filename] is Origin.WAITING if frames else is_between_steps
+        if is_busy and held_s < _BUSY_SLICE_S:
+            return
+        was_at = top, top.f_lasti
+        position = position_of(frames) if frames else None
+        places = holder.preempted_at
+        is_free = not position or (
+            holder.is_pooled and not is_call and (position[:3] in places or len(places) >= _MAX_POOLED_PREEMPTIONS)
+        )
+        if not is_free:
+            holder.trap.set(frames[0])
+        # It may have had the interpreter's lock meanwhile.
+        top = sys._current_frames()[holder.ident]
+        if holder.is_pinned or was_at != (top, top.f_lasti):
+            return holder.trap.clear()
+        self._preempted_at = time.monotonic()
+        self.script.record(PREEMPTION, holder.name, holder.point, (position, is_free))
+        if position and computed_s is not None:
+            holder.must_yield = holder.is_long = True
+        else:
+            if (place := position and position[:3]) not in places:
+                places.append(place)
+            self._preempt(holder)
+
+    def _is_call(self, strand: Strand) -> bool:
+        return self.is_recorded and strand.is_pooled and not strand.thread
+
+    def _computed_s(self, holder: Strand) -> float | None:
+        """None unless it is a call that is computing, and so may race with the next."""
+        if not self._is_call(holder) or None in holder.preempted_at:
+            return None
+        return self._activity.computed_s(holder.native_id, (self._taken, holder.point))
+
+    def set_free(self, strand: Strand) -> None:
+        """Lets it run up to its next synchronisation point without a turn."""
+        with self.mutex:
+            if self.holder is strand and not (self.script.turns or strand.part.turns or strand.is_finished):
+                self.script.record(PREEMPTION, strand.name, strand.point, (None, True))
+                strand.preempted_at.append(None)
+                self._preempt(strand)
+
+    def make_way(self, strand: Strand) -> bool:
+        """For a replay that waits where it had not. A thread's own loop may be doing the same work in another order.
+
+        That one is then given its next turn early. Returns whether there was one.
+        """
+        with self.mutex:
+            others = {it.name for it in self._queue if it in self.loose and it.thread and not it.is_pooled}
+            place = next((n for n, it in enumerate(self.script.turns) if it.strand in others), None) if others else None
+            if place is None or self.holder is not strand:
+                return False
+            early = self.script.turns[place]
+            back = Entry(RETURN, strand.name, strand.point, strand.turn_at, None, self.script.turns[0].place)
+            del self.script.turns[place]
+            self._early = self.strands[early.strand], self._taken + 1
+            self.script.turns.extendleft([back, early])
+            strand.part.turns.appendleft(back)
+        self.release(strand)
+        self.take(strand, RETURN)
+        return True
+
+    def end_early_turn(self, strand: Strand) -> None:
+        """As its loop is about to wait. What is left of that turn may be for work that it has yet to be given."""
+        with self.mutex:
+            due, turns = strand.part.turns, self.script.turns
+            if self.holder is strand and self._early == (strand, self._taken) and due and due[0].point > strand.point:
+                place = next((n for n, it in enumerate(turns) if it.strand == strand.name), len(turns))
+                rest = Entry(RETURN, strand.name, strand.point, strand.turn_at, None, due[0].place)
+                turns.insert(place, rest)
+                due.appendleft(rest)
+                self._preempt(strand)
+
+    def _preempt(self, holder: Strand) -> None:
+        holder.record_inputs()
+        holder.is_outside, holder.must_yield, self.holder = True, False, None
+        self._wake_next()
+
+    def _watch_replay(self, holder: Strand | None, held_s: float) -> None:
+        if holder is None:
+            return self._look_for_stall(held_s)
+        preemption = None if holder.is_pinned else holder.due_preemption()
+        ended = preemption or next(iter(self.script.turns), None)
+        took_s = max(ended.at - holder.turn_at, 0.0) if ended else 0.0
+        is_due = held_s > max(_TICK_S, took_s if preemption and not preemption.detail[0] else 0)
+        if preemption and (self._has_searched(holder, held_s, took_s) if holder.trap.sought else is_due):
+            if holder.trap.is_set and self._is_finishing(holder, held_s):
+                return
+            frames = users_frames(sys._current_frames()[holder.ident])
+            if preemption.detail[1] or not frames:
+                holder.trap.clear()
+            elif not holder.trap.is_set:
+                holder.trap.set(frames[0])
+            holder.part.turns.popleft()
+            self._preempt(holder)
+        elif not holder.is_pinned and held_s > _turn_patience_s() + _SEARCH_SLOWDOWN * took_s:
+            self.diverge(holder, "did not come to the place where it had let others run")
+
+    def _is_finishing(self, holder: Strand, held_s: float) -> bool:
+        """It has come to its place, and is computing there. The first run let that library call return."""
+        took_s = max(self.script.turns[0].at - holder.turn_at, 0.0) if self.script.turns else 0.0
+        return held_s < _TURN_PATIENCE_S + _SEARCH_SLOWDOWN * took_s and self._computed_s(holder) is not None
+
+    def _has_searched(self, holder: Strand, held_s: float, took_s: float) -> bool:
+        """Whether to give up on the exact place. A replay may have to import what the first run had at hand."""
+        if held_s < _SEARCH_S + _SEARCH_SLOWDOWN * took_s:
+            return False
+        frame: FrameType | None = sys._current_frames()[holder.ident]
+        while frame and not frame.f_code.co_filename.startswith("<frozen importlib"):
+            frame = frame.f_back
+        if frame:
+            self._imported_at = time.monotonic()
+        return time.monotonic() - self._imported_at > _SEARCH_S
+
+    def _look_for_stall(self, idle_s: float) -> None:
+        name = self.script.turns[0].strand
+        due = self.strands.get(name)
+        if due.is_outside if due else len(name) == _STEP_ID_BYTES:
+            return  # It waits for the engine, or the node has yet to send it.
+        if due is None and self.script.has_gaps:  # A call that is left out would have started it.
+            self.script.turns = collections.deque(each for each in self.script.turns if each.strand != name)
+            self._wake_next()
+        elif due is None and idle_s > PATIENCE_S:
+            self.diverge(None, "one of its threads was not started")
+        elif due and idle_s > PATIENCE_S:
+            self.diverge(due, "did not take its turn")

@@ -1,0 +1,752 @@
+"""Open files. A replay is given what was read from one, and leaves out what was written.
+
+A file that the log says was opened is not opened again. A file in memory takes its number, until the code asks for
+something that is not in the log. Only then does the real file take that number over.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import errno
+import fcntl
+import hashlib
+import io
+import os
+import stat
+import struct
+import time
+import weakref
+import zlib
+from collections.abc import Callable
+from os import close, fstat, ftruncate, lseek, pread, pwrite, read, write
+from os import open as open_for_real
+from typing import Any, NamedTuple
+
+from upwell._core.process import process, thread
+from upwell._core.recording import excused, recall, record, site_of, unrecorded, with_excused_methods
+from upwell._native import Noise, Recorder, memory_file
+from upwell._worker.effects.files import fresh_maps, large_files, maps
+from upwell._worker.replay import appends, disks, markers, outside, owned
+from upwell._worker.replay.outside import Request, Summary
+
+_SMALL_FILE_BYTES = 1 << 20
+"""Such a file is recorded whole as it is opened..."""
+_SHARE_READ = 16
+"""...and a larger one once one part in this many has been read..."""
+_MAX_EXPOSED_BYTES = 32 << 20
+"""...or once native code is given its number, if it is no larger than this. That code may want little of it."""
+_MAX_EXPOSED_LOG_BYTES = 32 << 10
+"""A file that is open for appending would be recorded at each of its sizes. Beyond this, a native read is noise."""
+_SAMPLES, _SAMPLE_BYTES = 32, 4096
+_MARK = struct.Struct("<4Q")
+"""An attribute of a file, which says how far a run of appends has come: their branch, the handle's bytes before and
+after the last, and the file's size before that."""
+_OTHER_USES = 5
+_CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
+_DESCRIPTORS = "/proc/self/fd"
+real_fileno = io.FileIO.fileno
+"""For the engine's own use. The class's may come to be recorded."""
+SUBCLASS_USES = "_upwell_uses"
+"""An attribute with the handle's methods, for an object whose class may have its own under their names."""
+
+by_descriptor: dict[int, Handle] = {}
+has_left_a_map = False
+"""A file has been closed that can still be written to by its map."""
+
+
+class _Sighting(NamedTuple):
+    """A file that is too large to keep."""
+
+    size_bytes: int
+    samples: bytes
+    inode: int
+    changed_ns: int
+
+    def matches(self, other: _Sighting) -> bool:
+        """Another machine may have a copy of its own, of another age."""
+        return self[:2] == other[:2] and (self.inode != other.inode or self.changed_ns == other.changed_ns)
+
+
+class _Written(NamedTuple):
+    token: int
+    total_bytes: int
+    """By that handle since it was opened."""
+    size_bytes: int
+    position: int
+
+
+def find(descriptor: Any) -> Handle | None:
+    """Native code may have closed a descriptor unseen, and the number may be another file's by now."""
+    handle = by_descriptor.get(descriptor) if type(descriptor) is int else None
+    with contextlib.suppress(OSError):
+        if handle and (handle.has_object or handle.inode == fstat(descriptor).st_ino):
+            return handle
+    return None
+
+
+def placed_writers() -> list[Handle]:
+    """The files that are open for writing, and not just for appending."""
+    return [it for it in map(find, list(by_descriptor)) if it and it._is_writable and not it._flags & os.O_APPEND]
+
+
+def appended_bytes(path: str) -> int:
+    """By the handles that are still open."""
+    return sum(it._total_bytes for it in list(by_descriptor.values()) if it._name == path)
+
+
+@excused
+def open_real_files() -> None:
+    """In the place of their placeholders, unless the log says that they were closed."""
+    for handle in filter(None, map(find, list(by_descriptor))):
+        if not handle._is_copy and not handle._is_over():
+            with contextlib.suppress(OSError):
+                handle._open_real()
+
+
+def placeholder(size_bytes: int = 0) -> int:
+    descriptor = memory_file("replayed")
+    ftruncate(descriptor, size_bytes)
+    return descriptor
+
+
+def note_move(source: str, target: str | None) -> None:
+    """The step has moved a file or a folder, or removed it."""
+    source = os.path.normpath(source)
+    for handle in list(by_descriptor.values()):
+        if handle.path and (handle.path + os.sep).startswith(source + os.sep):
+            handle.path = target and os.path.normpath(target) + handle.path[len(source) :]
+
+
+@with_excused_methods
+class Handle:
+    def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
+        self.descriptor, self.inode = descriptor, fstat(descriptor).st_ino
+        self.path: str | None = os.path.normpath(owned.find(path))
+        self.has_object = False
+        self.is_lost = False
+        """What the log says was written to it is not there, and is written again."""
+        self._is_redone = False
+        """So is the logged write that a replay has come to."""
+        self.is_trace = False
+        """A bare descriptor that appends, as hot loops have. A run of those waits only for inputs that are new."""
+        self._written_at = time.monotonic()
+        self._last: tuple[int, _Written] | None = None
+        """The latest write, and the branch that made it."""
+        self._cuts_tried = 0
+        self._may_have_tail = False
+        """An earlier attempt may have appended more than the log has."""
+        self._marks: set[str] = set()
+        self._is_new = False
+        """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
+        self.await_file: Callable[[], None] | None = None
+        """The file has gone, which a replay need not mind. This comes before whatever needs it all the same."""
+        self.first_inode = self.inode
+        self._name, self._flags, self._token, self._is_real = path, flags, token, is_real
+        name = owned.first_names.get(path, path)
+        self._reads, self._writes, self._others = (site_of(kind, name) for kind in ("read", "write", "use"))
+        if markers.is_shown(path):
+            for site in self._reads, self._writes, *(self._others ^ use for use in range(_OTHER_USES)):
+                Recorder.discard(site)
+        self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
+        self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
+        self._is_author = bool(flags & (os.O_TRUNC | os.O_EXCL)) and not flags & os.O_APPEND
+        """It began with an empty file, so its writes may as well be made twice, and only its closing is logged."""
+        self._unsure: list[tuple[int, bytes | None]] = []
+        """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
+        self._total_bytes = self._logged_bytes = self._checksum = 0
+        self._is_changed = self._is_author
+        self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
+        self._ending: tuple[bool] | None = None
+        """If the log says that it was closed, whether a map outlived it."""
+        self._step = _current_step()
+        self._size_bytes = fstat(descriptor).st_size
+        self._read_bytes = 0
+        self._kept: tuple[int, int] | None = None
+        """The size and the age that the real file had when it was recorded whole."""
+        self._is_long_log = self._is_too_large = self._is_copy = self._is_superseded = False
+        by_descriptor[descriptor] = self
+
+    def begin(self, size_bytes: int, *, is_logged: bool) -> None:
+        """It has just been opened, and had this size the first time."""
+        self._size_bytes, self._is_new = size_bytes, not is_logged and Recorder.is_replaying()
+        if self._is_author:
+            fresh_maps.note_creation(self._name, self._token)
+        if not self._is_writable and 0 < size_bytes <= _SMALL_FILE_BYTES:
+            self._look(_SMALL_FILE_BYTES)
+
+    def serve(self, raw: io.FileIO) -> None:
+        """Puts itself between this object and its file."""
+        reference, self.has_object, self.is_trace = weakref.ref(raw), True, False
+
+        def close_object() -> None:
+            if (itself := reference()) is None:  # It is garbage in a cycle, and may be closed more than once.
+                if by_descriptor.get(self.descriptor) is self:
+                    self.close(lambda: close(self.descriptor) if owns_descriptor else None)
+            elif not itself.closed:
+                vars(itself).pop("fileno" if is_plain else SUBCLASS_USES, None)
+                self.has_object = False
+                self.close(lambda: io.FileIO.close(itself)) if owns_descriptor else io.FileIO.close(itself)
+
+        def while_open(name: str) -> Any:
+            use, refusal = getattr(self, name), getattr(io.FileIO, name)
+            return lambda *args: refusal(reference(), *args) if not self.has_object and reference() else use(*args)
+
+        owns_descriptor, is_plain = raw.closefd, type(raw) is io.FileIO
+        names = ["seek", "fileno", *(["read", "readall", "readinto"] if io.FileIO.readable(raw) else [])]
+        names += ["write", "truncate"] if io.FileIO.writable(raw) else []
+        uses = {name: while_open(name) for name in names} | {"close": close_object}
+        vars(raw).update(uses | {"handle": self} if is_plain else {SUBCLASS_USES: uses})
+
+    def save(self) -> Any:
+        """For a checkpoint, which will open the real file again."""
+        self._go_live(may_create=True)
+        return self._name, self._flags, self._token, self._total_bytes
+
+    @staticmethod
+    def restore(raw: io.FileIO, path: str, saved: Any, *, is_real: bool = True) -> None:
+        name, flags, token, total_bytes = saved
+        handle = Handle(io.FileIO.fileno(raw), name, flags, token, is_real=is_real)
+        handle.path, handle._step, handle._has_looked = path, None, True
+        handle.is_lost = handle._is_writable and owned.is_rebuilt(path)
+        handle._total_bytes = handle._logged_bytes = total_bytes
+        handle.serve(raw)
+
+    def note_reopening(self, *, is_gone: bool) -> None:
+        """An image has been restored. If the file `is_gone`, a placeholder has its number."""
+        self.inode, self._is_real = fstat(self.descriptor).st_ino, self._is_real and not is_gone
+        self.path = self.path and owned.find(self.path)
+        self.is_lost = self._is_writable and self.path is not None and owned.is_rebuilt(self.path)
+        self._may_have_tail = not self.is_lost
+
+    def has_only_recorded_reads(self) -> bool:
+        return self._is_real and not self._is_writable and not self._is_exposed and self._kept is None
+
+    def read(self, size_bytes: int | None = -1) -> bytes:
+        wanted_bytes = -1 if size_bytes is None else size_bytes
+        if not Recorder.is_recording():
+            return self._read_live(wanted_bytes)
+        is_first_step = self._step == _current_step()
+        self._read_bytes += wanted_bytes if wanted_bytes >= 0 else self._size_bytes
+        if is_first_step and not self._is_writable and self._read_bytes * _SHARE_READ > self._size_bytes > 0:
+            self._look(Recorder.room_bytes())
+        position, past = self.tell(), recall(self._reads)
+        data = self._read_again(past[0][1], wanted_bytes) if past and past[0][0] == position else None
+        if data is None:
+            data = self._read_live(wanted_bytes)
+            entry: Any
+            if is_first_step and (self._is_copy or self._kept == _version(self.descriptor)):
+                entry = len(data)
+            elif is_first_step and self._is_too_large and not large_files.note_read(self._step, len(data)):
+                entry = outside.summarise(data)
+            else:
+                entry = outside.keep(data, is_file=not self._is_writable)
+            record(self._reads, (position, entry))
+        outside.touch(len(data))
+        return data
+
+    def read_at(self, size_bytes: int, offset: int) -> bytes:
+        def read_live() -> bytes:
+            self._go_live()
+            return pread(self.descriptor, size_bytes, offset)
+
+        if not self._is_long_log or not Recorder.is_recording():
+            return pread(self.descriptor, size_bytes, offset)
+        data = outside.observe(site_of(self._reads, size_bytes, offset), read_live)
+        outside.touch(len(data))
+        return data
+
+    def readall(self) -> bytes:
+        return self.read()
+
+    def readinto(self, buffer: Any) -> int:
+        with memoryview(buffer) as whole, whole.cast("B") as view:
+            data = self.read(len(view))
+            view[: len(data)] = data
+        return len(data)
+
+    def _read_live(self, wanted_bytes: int) -> bytes:
+        self._go_live()
+        if wanted_bytes >= 0:
+            return read(self.descriptor, wanted_bytes)
+        return io.FileIO(self.descriptor, closefd=False).readall()
+
+    def _read_again(self, entry: int | bytes | Summary, wanted_bytes: int) -> bytes:
+        position = self.tell()
+        if isinstance(entry, int):
+            data = _read_at(self.descriptor, entry, position)
+        elif (kept := outside.fetch(entry)) is not None:
+            data = kept
+            if self._is_copy:
+                pwrite(self.descriptor, data, position)
+        else:
+            assert isinstance(entry, Summary)
+            self._open_real()
+            data = _read_at(self.descriptor, entry.size_bytes, position)
+            if not entry.matches(data):
+                self._tell()
+        data = data if wanted_bytes < 0 else data[:wanted_bytes]
+        lseek(self.descriptor, position + len(data), os.SEEK_SET)
+        return data
+
+    def _look(self, limit_bytes: int) -> None:
+        """Records all that the file holds, or else enough to know it by."""
+        if self._has_looked:
+            return
+        self._has_looked, site = True, self._others ^ 1
+        if past := recall(site):
+            return self._look_again(past[0])
+        self._go_live()
+        size_bytes, _ = version = _version(self.descriptor)
+        if self._is_writable and self._flags & os.O_APPEND and size_bytes > _MAX_EXPOSED_LOG_BYTES and Noise.has_net():
+            self._is_long_log = True
+            record(site, size_bytes)
+        elif size_bytes > min(limit_bytes, Recorder.room_bytes()):
+            self._is_too_large = True
+            outside.touch_unrecorded()
+            record(site, _sight(self.descriptor))
+        else:
+            record(site, outside.keep(_read_at(self.descriptor, size_bytes, 0), is_file=not self._is_writable))
+            self._kept = None if self._is_writable else version
+            outside.touch(size_bytes)
+
+    def _look_again(self, entry: int | bytes | Summary | _Sighting) -> None:
+        if isinstance(entry, int):
+            self._is_long_log = True
+            if not self._is_real and self._is_over():
+                with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
+                    _write_at(self.descriptor, _read_at(real.fileno(), entry, 0), 0)
+        elif isinstance(entry, _Sighting):
+            self._is_too_large = True
+            try:
+                if not self.await_file:
+                    self._open_real()
+            except FileNotFoundError:
+                if self._is_writable or self._is_exposed:
+                    raise
+                self.await_file = self._require_path
+            if not self._is_writable and self._is_exposed and not entry.matches(_sight(self.descriptor)):
+                self._tell()
+        elif self._is_writable:
+            if not self._is_real and self._is_over():
+                _write_at(self.descriptor, outside.fetch(entry) or b"", 0)
+        else:
+            with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
+                summary, version = entry if isinstance(entry, Summary) else Summary.of(entry), _version(real.fileno())
+                if version[0] == summary.size_bytes and summary.matches(real.readall()):
+                    self._kept = version
+                    return self._take(real.fileno(), is_real=True)
+            if (content := outside.fetch(entry)) is None:
+                self._open_real()
+                return self._tell()
+            with io.FileIO(placeholder()) as copy:
+                _write_at(copy.fileno(), content, 0)
+                self._take(copy.fileno(), is_real=False)
+            self._is_copy = True
+
+    def write(self, data: Any) -> int:
+        with memoryview(data) as view:
+            data = view.tobytes() if not view.c_contiguous or not view.nbytes else view.cast("B")
+        self._is_changed = True
+        if not Recorder.is_recording() and not self._is_complete:
+            outside.note_stray_change()
+            self._go_live(may_create=True)
+            if self._flags & os.O_APPEND and outside.is_stray():
+                return self._note_appended(appends.append(self.descriptor, self._name, data))
+            return self._note_appended(write(self.descriptor, data))
+        if outside.is_in_unrecorded_task():
+            self._checksum = zlib.crc32(data, self._checksum)
+        if not self._is_author:
+            outside.compare_written(self._token, self._checksum)
+            return self._write_once(data)
+        if not self._leaves_out(self.tell(), data):
+            return write(self.descriptor, data)
+        lseek(self.descriptor, len(data), os.SEEK_CUR)
+        return len(data)
+
+    def _note_appended(self, size_bytes: int) -> int:
+        if self._name in owned.appended:
+            owned.appended[self._name] += size_bytes
+        return size_bytes
+
+    def write_at(self, data: Any, offset: int) -> int:
+        position = lseek(self.descriptor, 0, os.SEEK_CUR)
+        lseek(self.descriptor, offset, os.SEEK_SET)
+        try:
+            return self.write(data)
+        finally:
+            lseek(self.descriptor, position, os.SEEK_SET)
+
+    def logs_writes(self) -> bool:
+        return self._is_writable and not self._is_author
+
+    def can_rewind(self) -> bool:
+        """Whether the file holds just what has been written through this, and ends here."""
+        is_all_seen = self._is_author and not self._is_exposed
+        return is_all_seen and (not self._is_real or self.tell() == fstat(self.descriptor).st_size)
+
+    def rewind(self) -> None:
+        """For a replay that will not write what an earlier attempt wrote next. The rest of the file is written anew,
+        unless that attempt closed it."""
+        if self._is_over():
+            self._is_complete = True
+        else:
+            self._unsure.append((self.tell(), None))
+            self._is_new = True
+
+    def _leaves_out(self, position: int, data: Any) -> bool:
+        """For an author. If it does not, all is ready for the change."""
+        outside.touch()
+        if not self.is_lost and self._is_over():
+            return True
+        if not self.is_lost and self._may_be_written():
+            if not (self._is_exposed and self._is_readable):  # A map may have been written over it since.
+                self._unsure.append((position, None if data is None else bytes(data)))
+            return True
+        since, self._written_at = self._written_at, time.monotonic()
+        if outside.may_have_frozen(since):
+            outside.save(self._name, is_done=False)
+        else:
+            outside.save_news(self._name)
+        self._go_live(may_create=True)
+        return False
+
+    def _may_be_written(self) -> bool:
+        """Whether an earlier attempt may have made the write that comes next."""
+        return not self._is_new and Recorder.is_replaying()
+
+    def _write_once(self, data: Any) -> int:
+        """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
+        request, has_news = None, self.is_trace and (Recorder.usage() or (1,))[0]
+        is_append = bool(self._flags & os.O_APPEND)
+        is_line = is_append and not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
+        while self._logged_bytes <= self._total_bytes:
+            if not (request := Request(self._writes, self._name, changes=not is_line, appends=is_append)).is_logged:
+                break
+            past: _Written = request.outcome()
+            is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
+            self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
+            self._last, self._may_have_tail = (_writer(), past), not self.is_lost
+            # An earlier recovery on this machine may have made the append again.
+            self._is_redone = self.is_lost and not (is_append and fstat(self.descriptor).st_size >= past.position)
+            if is_append and not self._is_redone:
+                lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
+        if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
+            count = write(self.descriptor, data[:count]) if self._is_redone else count
+            lseek(self.descriptor, 0 if self._is_redone else count, os.SEEK_CUR)
+        else:
+            assert request is not None
+            self._go_live(may_create=True)
+            if (is_run := self._is_in_run() and not request.was_begun) and self._is_in_tail(data):
+                request.end(self._written(count := len(data)))
+            elif is_run and self._cuts_tried == process.cuts_tried and self._mark(data, has_news=bool(has_news)):
+                count = request.carry_out(lambda: write(self.descriptor, data), self._written)
+                outside.save(waits=False)
+            else:
+                self._cuts_tried = process.cuts_tried  # A process that went on from one would look for no mark.
+                is_done = request.was_begun and self._was_appended(data, request.intent)
+                if request.begin(fstat(self.descriptor).st_size):
+                    is_done = self._was_appended(data, request.intent)
+                count = request.carry_out(lambda: len(data) if is_done else self._write_now(data), self._written)
+                if is_line:
+                    markers.note_line(self._name)
+            self._logged_bytes, self._written_at = self._total_bytes + count, time.monotonic()
+        self._total_bytes += count
+        return count
+
+    def _is_in_run(self) -> bool:
+        """A step's first append is not, so that the log names the mark, and has all that other steps had marked."""
+        return bool(self.is_trace and self._last and self._last[0] == _writer())
+
+    def _is_in_tail(self, data: Any) -> bool:
+        """Whether an earlier attempt made this append, which the log lacks."""
+        assert self._last
+        writer, last = self._last
+        with contextlib.suppress(OSError, struct.error):
+            if self._may_have_tail:
+                whose, before, after, size_bytes = _MARK.unpack(os.getxattr(self.descriptor, _mark_name(last.token)))
+                self._marks.add(_mark_name(last.token))
+                is_there = whose == writer and last.total_bytes < after and size_bytes <= fstat(self.descriptor).st_size
+                if is_there and (last.total_bytes < before or self._was_appended(data, size_bytes)):
+                    return True
+        self._may_have_tail = False
+        return False
+
+    def _mark(self, data: Any, *, has_news: bool) -> bool:
+        """Ahead of an append that waits for no save. The file itself then shows a replay how far its run had come."""
+        if has_news:
+            outside.save(is_done=False)
+        if outside.may_have_frozen(self._written_at):
+            return False
+        assert self._last
+        writer, last = self._last
+        mark = _MARK.pack(writer, last.total_bytes, last.total_bytes + len(data), fstat(self.descriptor).st_size)
+        try:
+            os.setxattr(self.descriptor, _mark_name(last.token), mark)
+        except OSError:  # Its file system has no attributes, or no more room for them.
+            return False
+        self._marks.add(_mark_name(last.token))
+        return True
+
+    def _unmark(self) -> None:
+        if self._marks and Recorder.is_recording():
+            outside.touch()
+            outside.save(is_done=False)
+            for name in self._marks:
+                with contextlib.suppress(OSError):
+                    os.removexattr(self.descriptor, name)
+
+    def _write_now(self, data: Any) -> int:
+        count = write(self.descriptor, data)
+        disks.sync(self.descriptor)
+        return count
+
+    def _written(self, count: int) -> _Written:
+        """A run goes on under the name that it has in the log, though another attempt opened the file anew."""
+        token, total_bytes = self._last[1][:2] if self._last and self._is_in_run() else (self._token, self._total_bytes)
+        written = _Written(token, total_bytes + count, count, self.tell())
+        self._last = _writer(), written
+        return written
+
+    def _was_appended(self, data: Any, size_bytes: int) -> bool:
+        """For an attempt that died in the very act, when the file had this size."""
+        if self._flags & os.O_APPEND:
+            with contextlib.suppress(OSError), io.FileIO(f"{_DESCRIPTORS}/{self.descriptor}") as file:
+                file.seek(size_bytes)
+                return data in file.readall()
+        return False
+
+    def truncate(self, size_bytes: int | None = None) -> int:
+        size_bytes, self._is_changed = self.tell() if size_bytes is None else size_bytes, True
+        if not Recorder.is_recording():
+            self._go_live()
+        elif self._is_author:
+            if self._leaves_out(size_bytes, None):
+                return self._resize_placeholder(size_bytes)
+        elif (request := Request(self._others ^ 2)).is_logged:
+            request.outcome()
+            if not self.is_lost:
+                return self._resize_placeholder(size_bytes)
+        else:
+            self._go_live()
+            request.begin()
+            request.carry_out(lambda: ftruncate(self.descriptor, size_bytes), lambda _: disks.sync(self.descriptor))
+            return size_bytes
+        ftruncate(self.descriptor, size_bytes)
+        return size_bytes
+
+    def _resize_placeholder(self, size_bytes: int) -> int:
+        if not self._is_real:
+            ftruncate(self.descriptor, size_bytes)
+        return size_bytes
+
+    def past_contents(self) -> bytes | None:
+        """For native code that will open the file by its name: what it held the first time, if it no longer does."""
+        self.fileno()
+        return _read_at(self.descriptor, fstat(self.descriptor).st_size, 0) if self._is_copy else None
+
+    def tell(self) -> int:
+        return lseek(self.descriptor, 0, os.SEEK_CUR)
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        if whence in (os.SEEK_SET, os.SEEK_CUR):
+            return lseek(self.descriptor, offset, whence)
+
+        def from_the_end() -> int:
+            self._go_live()
+            return lseek(self.descriptor, offset, whence)
+
+        position = outside.observe(self._others ^ 3, from_the_end) if Recorder.is_recording() else from_the_end()
+        return lseek(self.descriptor, position, os.SEEK_SET)
+
+    def fileno(self, *, is_kept: bool = False) -> int:
+        """Native code may now do anything with the file. If the number `is_kept`, it need not ask again."""
+        self._is_exposed, self._is_changed = True, self._is_writable
+        if not is_kept:  # Nothing counts what is appended by its number.
+            owned.appended.pop(self._name, None)
+        if self.await_file:
+            self._open_real()
+        if self._is_readable and self._is_writable and self.path:
+            with unrecorded():
+                maps.note_file(os.path.realpath(self.path), is_afresh=self.is_lost)
+        if not Recorder.is_recording():
+            self._go_live(may_create=self._is_writable)
+            return self.descriptor
+        if self._is_readable and self._step == _current_step():
+            had_looked = self._has_looked
+            self._look(_MAX_EXPOSED_BYTES)
+            outside.touch(0 if had_looked and self._is_too_large else self._size_bytes)
+        self._tell_net()
+        if not self._is_writable or (self._is_over() and not self.is_lost):
+            return self.descriptor
+        if self._is_readable:
+            self._unsure.clear()
+        if not self._may_be_written() and self._ending is None:
+            # The net goes ahead of what native code appends, and most who ask for such a number only lock or read.
+            if not self.is_trace and not (self._flags & os.O_APPEND and Noise.has_net()):
+                outside.save_news(self._name)
+            self._go_live(may_create=True)
+        elif self._is_readable or is_kept:
+            with contextlib.suppress(FileNotFoundError):
+                self._open_real()
+        return self.descriptor
+
+    def status(self) -> os.stat_result:
+        """A placeholder has no name, and an inode of its own."""
+
+        def ask() -> os.stat_result:
+            if not is_past and not self._is_copy:
+                with contextlib.suppress(FileNotFoundError):
+                    self._go_live()
+            return fstat(self.descriptor)
+
+        is_past = self._is_over() or self._may_be_written()
+        return outside.observe(self._others ^ 4, ask)
+
+    def lock(self, take: Any, operation: int) -> None:
+        """One that was refused is refused again. One that was given is taken again, unless the file was closed."""
+        if not (request := Request(site_of(self._others, "lock", operation))).is_logged:
+            self._go_live()
+            request.carry_out(lambda: take(operation))
+            return
+        request.outcome()
+        if not self._is_over():
+            with contextlib.suppress(FileNotFoundError):
+                if self._is_writable:
+                    self._open_real()
+            take(operation & ~fcntl.LOCK_NB)
+
+    def _is_over(self) -> bool:
+        """Whether the log says that this step closed it, and that nothing could be written to it from then on."""
+        self._ending = self._ending or (recall(self._token) if self._is_writable else None)
+        return self._ending == (False,)
+
+    def close(self, close_descriptor: Any) -> None:
+        global has_left_a_map
+        is_logged = Recorder.is_recording() and (self._is_over() or self._ending is not None)
+        is_news = self._is_changed and not is_logged
+        if self._is_author:
+            outside.compare_written(self._token, self._checksum)
+        try:
+            # A finished call has written it all. Its replay may close the file sooner, as garbage.
+            if is_news and self._unsure and not (thread.run and thread.run.finished and Recorder.is_replaying()):
+                with contextlib.suppress(FileNotFoundError):
+                    self._go_live()
+            self._unmark()
+            is_unsaved = self._is_author or self._is_exposed
+            if is_news and is_unsaved and Recorder.is_recording():
+                disks.sync(self.descriptor)
+        finally:
+            if by_descriptor.get(self.descriptor) is self:
+                del by_descriptor[self.descriptor]
+                self._note_appended(self._total_bytes)
+            close_descriptor()
+        is_mapped = is_news and self._is_exposed and self._is_readable and _is_mapped(self.inode)
+        if is_news and is_unsaved and Recorder.is_recording():
+            record(self._token, is_mapped)
+            outside.save(self._name, is_done=self._is_author and not is_mapped)
+        if is_mapped or self._ending == (True,):
+            has_left_a_map = True
+            maps.begin_call()
+
+    def _go_live(self, *, may_create: bool = False) -> None:
+        """What comes next is not in the log."""
+        if self._is_copy:
+            return self._leave_copy()
+        self._open_real(os.O_CREAT if may_create and (self._is_author or self._flags & os.O_CREAT) else 0)
+        unsure, self._unsure = self._unsure, []
+        for position, data in unsure:
+            ftruncate(self.descriptor, position) if data is None else _write_at(self.descriptor, data, position)
+
+    def _open_real(self, flags: int = 0) -> None:
+        if self.await_file:
+            self.await_file()
+        if not self._is_real and self.path is not None and not (self._is_writable and disks.is_guarded):
+            with unrecorded(), io.FileIO(open_for_real(self.path, self._flags & ~_CREATING | flags, 0o666)) as real:
+                self._take(real.fileno(), is_real=True)
+
+    def _require_path(self) -> None:
+        if self.path is None:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), self._name)
+
+    def _leave_copy(self) -> None:
+        """If the real file has only grown. One that was replaced or removed stays as it was for whoever has it open."""
+        is_at_start = self.tell() == 0
+        if self._is_superseded and not is_at_start:
+            return
+        self._is_superseded = True
+        with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
+            size_bytes = fstat(self.descriptor).st_size
+            is_rewritten = is_at_start and fstat(real.fileno()).st_ino == self.first_inode
+            if is_rewritten or _read_at(real.fileno(), size_bytes, 0) == _read_at(self.descriptor, size_bytes, 0):
+                self._take(real.fileno(), is_real=True)
+
+    def _take(self, other: int, *, is_real: bool) -> None:
+        lseek(other, self.tell(), os.SEEK_SET)
+        os.dup2(other, self.descriptor, inheritable=os.get_inheritable(self.descriptor))
+        self.inode, self._is_real, self._is_copy = fstat(other).st_ino, is_real, False
+        self.await_file = None
+        self._tell_net()
+
+    def _tell_net(self) -> None:
+        """What native code does with its number needs no image if a replay would find the same, or make it afresh."""
+        if self._is_exposed and self._step == _current_step() and not (self._is_too_large or self._is_long_log):
+            Noise.mark_as_recorded(self.descriptor, self._is_author)
+
+    def _tell(self) -> None:
+        if not self._has_told:
+            self._has_told = True
+            outside.report_changed_file(self._name)
+
+
+def is_regular(descriptor: int) -> bool:
+    return stat.S_ISREG(fstat(descriptor).st_mode)
+
+
+def _mark_name(token: int) -> str:
+    return f"user.upwell.{token:x}"
+
+
+def _writer() -> int:
+    return site_of((branch := Recorder.branch()) and (branch.step, branch.id))
+
+
+def _current_step() -> bytes | None:
+    return branch.step if (branch := Recorder.branch()) else b""
+
+
+def _version(descriptor: int) -> tuple[int, int]:
+    status = fstat(descriptor)
+    return status.st_size, status.st_mtime_ns
+
+
+def _read_at(descriptor: int, size_bytes: int, position: int) -> bytes:
+    data = pread(descriptor, size_bytes, position)
+    while len(data) < size_bytes and (more := pread(descriptor, size_bytes - len(data), position + len(data))):
+        data += more
+    return data
+
+
+def _write_at(descriptor: int, data: bytes, position: int) -> None:
+    done_bytes = 0
+    while done_bytes < len(data):
+        done_bytes += pwrite(descriptor, memoryview(data)[done_bytes:], position + done_bytes)
+
+
+def _sight(descriptor: int) -> _Sighting:
+    status = fstat(descriptor)
+    size_bytes = status.st_size
+    offsets = [*range(0, size_bytes, max(size_bytes // _SAMPLES, _SAMPLE_BYTES)), max(size_bytes - _SAMPLE_BYTES, 0)]
+    samples = hashlib.sha1(b"".join(pread(descriptor, _SAMPLE_BYTES, offset) for offset in offsets)).digest()
+    return _Sighting(size_bytes, samples, status.st_ino, status.st_mtime_ns)
+
+
+def likeness(descriptor: int) -> tuple[int, bytes]:
+    """What a copy of a large file has in common with it."""
+    return _sight(descriptor)[:2]
+
+
+def _is_mapped(inode: int) -> bool:
+    with unrecorded(), io.FileIO("/proc/self/maps") as regions:
+        text = regions.readall()
+    outside.touch(len(text))
+    return b" %d " % inode in text

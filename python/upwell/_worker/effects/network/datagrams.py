@@ -1,0 +1,127 @@
+"""A datagram that is in the log is not sent again, by a task or an actor that only sends them, as metrics are sent.
+
+A socket that listens too holds a conversation. If that was open at the death, a replay says it all again (`repeats`).
+The process is saved as it is closed. A replay holds back what is in the log until it knows which kind it has.
+"""
+
+from __future__ import annotations
+
+import _socket
+import collections
+import contextlib
+import weakref
+import zlib
+from collections.abc import Callable
+from typing import Any
+
+from upwell._core.process import process
+from upwell._core.recording import excused, recall, record, site_of
+from upwell._native import Recorder
+from upwell._worker.patching import sites
+from upwell._worker.replay import entropy, outside, repeats
+
+_MAX_HELD = 1024
+_DNS_PORT = 53
+"""A question there changes nothing."""
+_raw: Any = _socket.socket
+
+
+class _Job:
+    def __init__(self, name: bytes | None) -> None:
+        self.name = name
+        self.listeners: weakref.WeakSet[Any] = weakref.WeakSet()
+        self.senders: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
+        """Each with the site at which its closing is logged."""
+        self.askers: weakref.WeakSet[Any] = weakref.WeakSet()
+        """The listeners that may have been answered what is in the log."""
+        self.held: collections.deque[tuple[Any, bytes, Any]] = collections.deque(maxlen=_MAX_HELD)
+
+    def hearers_of(self, sender: Any) -> list[Any]:
+        """Where its answers may come. A listener that sends is taken to hear only its own."""
+        others = (it for it in list(self.listeners) if it not in self.senders and _raw.fileno(it) >= 0)
+        return [sender] if sender in self.listeners else list(others)
+
+    def allow_repeat(self, sender: Any, address: Any) -> None:
+        if recall(self.senders[sender]):  # Its closing has had a cut, which may be in reserve.
+            repeats.doubt()
+        repeats.allow(f"an exchange of datagrams with {repeats.name_of(address)}")
+
+
+_latest = _Job(None)
+
+
+def job_name() -> bytes | None:
+    return process.actor.id if process.actor else branch.step if (branch := Recorder.branch()) else None
+
+
+def _job() -> _Job:
+    global _latest
+    if (name := job_name()) and name != _latest.name:
+        _latest = _Job(name)
+    return _latest
+
+
+def is_for_them(sock: Any) -> bool:
+    return bool(_raw.type.__get__(sock) == _socket.SOCK_DGRAM)
+
+
+def note_listening(sock: Any) -> None:
+    """Whoever asks for a socket's number may be about to."""
+    if not is_for_them(sock) or sock in (job := _job()).listeners:
+        return
+    job.listeners.add(sock)
+    if job.senders:
+        job.askers.add(sock)
+    for entry in [it for it in job.held if job.hearers_of(it[0])]:
+        job.held.remove(entry)
+        sender, data, address = entry
+        job.allow_repeat(sender, address)
+        with contextlib.suppress(OSError), contextlib.closing(_raw(sender.family, _socket.SOCK_DGRAM)) as spare:
+            _raw.sendto(sender if _raw.fileno(sender) >= 0 else spare, data, address)
+
+
+def end_conversation(sock: Any) -> bool:
+    """For one that has been closed. Returns whether the process must be saved, so that no replay holds that again."""
+    if sock not in _latest.askers or not Recorder.is_recording():
+        return False
+    _latest.askers.discard(sock)
+    for sender, site in list(_latest.senders.items()):
+        if sender is sock or sock not in _latest.senders:
+            record(site, None)
+    return True
+
+
+def sending(real: Any, may_die_too: Callable[[str], bool]) -> Any:
+    """For `send`, `sendall` or `sendto`. It waits for no save, since a network may deliver a datagram twice too."""
+
+    def send(self: Any, data: Any, /, *args: Any) -> Any:
+        if not is_for_them(self) or not (asker := outside.asker()):
+            return real(self, data, *args)
+        Recorder.note_unrecorded()
+        try:
+            address = args[-1] if args and not isinstance(args[-1], int) else _raw.getpeername(self)
+            content = b"".join([data])
+        except (OSError, TypeError):  # The socket has an error of its own for that.
+            address = None
+        if address is None or (isinstance(address, tuple) and address[1:2] == (_DNS_PORT,)):
+            return real(self, data, *args)
+        if may_die_too(str(address[0]) if isinstance(address, tuple) else "localhost"):
+            return real(self, data, *args)
+        site = sites.at(asker[0], "datagram", outside.describe(address))
+        outside.touch()
+        if self not in (job := _job()).senders:
+            past = recall(place := site_of("closing", site))
+            job.senders[self] = past[0] if past else record(place, site_of(excused(entropy.real_urandom)(8)))
+        job.askers.update(hearers := job.hearers_of(self))
+        if (past := recall(site)) and past[0][0] == zlib.crc32(content):
+            if not hearers:
+                job.held.append((self, content, address))
+                return past[0][1]
+            job.allow_repeat(self, address)
+            return real(self, data, *args)
+        count = real(self, data, *args)
+        record(site, (zlib.crc32(content), count))
+        outside.save(waits=False)
+        return count
+
+    return send

@@ -1,0 +1,1 @@
+"""Child processes, their pools, and the memory that they share."""

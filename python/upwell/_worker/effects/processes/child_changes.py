@@ -1,0 +1,144 @@
+"""What a job's descendants do to files. Each change waits for a cut: see `crates/python/src/files/children`."""
+
+from __future__ import annotations
+
+import _thread
+import contextlib
+import itertools
+import os
+import shutil
+import stat
+import sys
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+from upwell import _native
+from upwell._core.process import thread
+from upwell._core.recording import recall, record, site_of, unrecorded
+from upwell._native import ChildChanges, OwnFiles, Recorder
+from upwell._worker.replay import disks, input_streams, owned, repeats
+
+_SUPERVISOR = """import _imp, sys, _frozen_importlib as it
+spec = it.ModuleSpec("_native", None, origin=sys.argv[1])
+_imp.exec_dynamic(module := _imp.create_dynamic(spec))
+module.ChildChanges.supervise()
+sys.modules["posix"]._exit(0)"""
+_CHANGED = site_of("a child has changed a file")
+
+_scratch_lock = _thread.allocate_lock()
+_numbers = itertools.count(1)
+_starter: tuple[Any, bool] | None = None
+"""A branch of the last step to start such a child, and whether that step had been answered before."""
+
+
+class Touch(NamedTuple):
+    is_made: bool
+    appended_bytes: int | None
+    """None if anything else was done to what is in the file."""
+
+
+def install() -> None:
+    ChildChanges.install([sys.executable, "-ISc", _SUPERVISOR, _native.__file__], _note_change)
+    os.register_at_fork(before=note_start)
+
+
+def note_start() -> None:
+    """Ahead of a child of whose repeats nothing else would warn."""
+    global _starter
+    if Recorder.is_recording() and (branch := Recorder.branch()):
+        _starter = branch.sibling(_CHANGED), bool(thread.run and thread.run.finished)
+        ChildChanges.listen_for_change()
+
+
+def _note_change(may_be_repeat: bool) -> None:
+    """The first change is logged, so that an attempt which has had to start the child again can say so."""
+    if may_be_repeat or (_starter and (_starter[1] or input_streams.run_as(_starter[0], _was_logged))):
+        trouble = "was recovered with no cut of its child processes, so they may change files twice."
+        repeats.warn("children", trouble)
+
+
+def _was_logged() -> bool:
+    if not Recorder.is_recording() or recall(_CHANGED):
+        return Recorder.is_recording()
+    record(_CHANGED, None)
+    Recorder.save()
+    return False
+
+
+class Command:
+    """Follows the processes of one."""
+
+    def __init__(self) -> None:
+        self._number: int | None = None
+
+    @contextlib.contextmanager
+    def starting(self) -> Iterator[None]:
+        self._number = self._number or next(_numbers)
+        ChildChanges.name_command(self._number)
+        try:
+            yield
+        finally:
+            ChildChanges.name_command(None)
+
+    def end(self) -> dict[str, Touch]:
+        number, self._number = self._number, None
+        return {it[0]: Touch(*it[1:]) for it in ChildChanges.take_touched(number)} if number else {}
+
+    __del__ = end
+
+
+@contextlib.contextmanager
+def with_scratch(token: int | None) -> Iterator[None]:
+    """Around a command and the logging of its end. One that makes only scratch files then needs no cut at all."""
+    from upwell._worker.effects.processes.leftovers import has_children
+
+    if is_alone := token is not None and not has_children() and _scratch_lock.acquire(blocking=False):
+        ChildChanges.set_scratch_token(token)
+    try:
+        yield
+    finally:
+        if is_alone:
+            ChildChanges.set_scratch_token(None)
+            _scratch_lock.release()
+
+
+def may_gain_rights(words: Iterable[str]) -> bool:
+    """Whether any names a program such as `sudo`. One whose calls were caught would be denied them."""
+    for program in filter(None, map(shutil.which, words)) if os.geteuid() else ():
+        with contextlib.suppress(OSError):
+            if os.stat(program).st_mode & (stat.S_ISUID | stat.S_ISGID) or program.startswith("/snap/"):
+                return True
+            if "security.capability" in os.listxattr(program):
+                return True
+    return False
+
+
+def note_logs() -> None:
+    """Ahead of a checkpoint, which must know the files that the job has only appended to."""
+    for path, is_made, appended_bytes in ChildChanges.take_touched(None):
+        if appended_bytes is None:
+            owned.appended.pop(path, None)
+        elif is_made or path in owned.appended:
+            owned.appended[path] = (0 if is_made else owned.appended[path]) + appended_bytes
+            owned.note_use()
+
+
+def make_room(path: str, *, is_made: bool = False) -> None:
+    """For a child that is run again, since what it did to this path has been lost with a disk."""
+    with unrecorded():
+        if not disks.is_folder(path):
+            owned.make_room(path, keeps_contents=not is_made)
+
+
+@contextlib.contextmanager
+def sparing_logs(logs: Iterable[str]) -> Iterator[None]:
+    """For a command that is run again. What it had appended to these is not added to another's."""
+    already = set(owned.displaced)
+    try:
+        yield
+    finally:
+        for place in {disks.place_of(path) for path in logs} & owned.displaced.keys() - already:
+            owned.rebuilt.discard(hidden := owned.displaced.pop(place))
+            with unrecorded(), contextlib.suppress(FileNotFoundError):
+                os.remove(hidden)
+        OwnFiles.set_displaced(owned.displaced)

@@ -1,0 +1,1 @@
+"""SQLite's connections and statements."""

@@ -1,0 +1,151 @@
+"""A worker's connections to SQLite. Its own tell nobody how they were opened or set up, and a checkpoint must know."""
+
+from __future__ import annotations
+
+import _sqlite3
+import functools
+import random
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from upwell._core.recording import Excuse, excused
+from upwell._worker.effects.sqlite import sqlite_functions
+from upwell._worker.patching import sites
+from upwell._worker.replay import outside
+
+_OPTIONS = "timeout", "detect_types", "isolation_level", "check_same_thread", "factory", "cached_statements", "uri"
+_REPEATABLE = (
+    "create_function",
+    "create_aggregate",
+    "create_window_function",
+    "create_collation",
+    "setlimit",
+    "setconfig",
+)
+_UNREPEATABLE = "set_authorizer", "set_progress_handler", "set_trace_callback", "load_extension", "blobopen"
+"""A checkpoint's own queries would set off the first three."""
+
+
+class Dice:
+    """In place of SQLite's `random()` and `randomblob()`. Its seed is drawn when first needed, and so is recorded."""
+
+    generator: random.Random | None = None
+    seed: int | None = None
+    """A statement on a file runs unrecorded, so it has its own, which is logged with it. 0 until that is drawn."""
+    logged_seed = 0
+    """For the next statement, if that is being run again."""
+
+    def begin_statement(self) -> None:
+        self.generator, self.seed, self.logged_seed = None, self.logged_seed, 0
+
+    def blob(self, size: Any) -> bytes:
+        if self.seed == 0:
+            self.seed = random.SystemRandom().getrandbits(128)
+        self.generator = self.generator or random.Random(self.seed)
+        return self.generator.randbytes(max(int(size or 0), 1))
+
+    def integer(self) -> int:
+        return max(int.from_bytes(self.blob(8), "little", signed=True), 1 - 2**63)  # So that `abs` cannot overflow.
+
+    def open(self, connect: Callable[[], Any]) -> Any:
+        """A connection that has these."""
+        if sqlite_functions.can_define():
+            return sqlite_functions.open_with(connect, self.integer, self.blob)
+        if isinstance(connection := connect(), _sqlite3.Connection):
+            self._serve(connection)
+        return connection
+
+    def _serve(self, connection: Any) -> None:
+        _sqlite3.Connection.create_function(connection, "random", 0, self.integer)
+        _sqlite3.Connection.create_function(connection, "randomblob", 1, self.blob)
+
+
+class Setup:
+    def __init__(self, database: Any, options: dict[str, Any], dice: Dice) -> None:
+        self.database, self.options, self.dice = database, options, dice
+        self.calls: dict[Any, tuple[str, tuple[Any, ...], dict[str, Any]]] = {}
+        self.obstacle: str | None = None
+        self.is_closed = False
+        self.earlier_changes = 0
+        """Made by way of the connections that this one has been restored from."""
+
+
+class Connection(_sqlite3.Connection):
+    __module__ = "sqlite3"
+    __slots__ = ("__weakref__", "_setup")
+    _setup: Setup
+
+    def __init__(self, *args: Any, **keywords: Any) -> None:
+        """It may be called again, for another database. From Python 3.13 on that empties the slots."""
+        slots = {name: getattr(self, name) for name in ("_setup", "_session") if hasattr(self, name)}
+        try:
+            super().__init__(*args, **keywords)
+        finally:
+            for name, value in slots.items():
+                setattr(self, name, value)
+            if slots:
+                self._setup.obstacle, self._setup.is_closed = "__init__", False
+
+    @excused
+    def close(self) -> None:
+        super().close()
+        self._setup.is_closed = True
+
+    @property
+    def total_changes(self) -> int:
+        return super().total_changes + self._setup.earlier_changes
+
+    def backup(self, target: Any, **options: Any) -> None:
+        self.go_live()
+        back_up = functools.partial(super().backup, target, **options)
+        asker = outside.asker()
+        target.restore_from(asker and asker[0], back_up) if hasattr(target, "restore_from") else back_up()
+
+    def go_live(self) -> None:
+        """What comes next needs the real connection to be as the code believes."""
+
+
+def _noting(name: str) -> Callable[..., Any]:
+    def method(self: Connection, *args: Any, **keywords: Any) -> Any:
+        if name == "blobopen":
+            self.go_live()
+        result = sites.call_from(sys._getframe().f_back, getattr(_sqlite3.Connection, name), self, *args, **keywords)
+        if name in _UNREPEATABLE:
+            self._setup.obstacle = name
+        else:  # One that is made again replaces the last.
+            key = name, *(it for it in (*args, *keywords.values()) if type(it) in (str, int))
+            self._setup.calls.pop(key, None)
+            self._setup.calls[key] = name, args, keywords
+        return result
+
+    return method
+
+
+for _name in _REPEATABLE + _UNREPEATABLE:
+    if hasattr(_sqlite3.Connection, _name):
+        setattr(Connection, _name, _noting(_name))
+
+
+def options_of(args: tuple[Any, ...], keywords: dict[str, Any]) -> dict[str, Any]:
+    return dict(zip(_OPTIONS, args, strict=False), **keywords)
+
+
+def connect(real: Callable[..., Any], database: Any, options: dict[str, Any], kind: type[Connection]) -> Any:
+    dice = Dice()
+    connection = excused(dice.open, Excuse.LOADING)(lambda: real(database, factory=kind, **options))
+    connection._setup = Setup(database, options, dice)
+    return connection
+
+
+class RestoredCursor(_sqlite3.Cursor):
+    """It tells of the last statement that the original ran, until it runs one itself."""
+
+    last: dict[str, Any]
+
+    def __getattribute__(self, name: str) -> Any:
+        last = super().__getattribute__("last")
+        if name.startswith("execute"):
+            for stale in "description", "rowcount", *(["lastrowid"] if name == "execute" else []):
+                last.pop(stale, None)
+        return last[name] if name in last else super().__getattribute__(name)

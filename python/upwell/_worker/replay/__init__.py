@@ -1,0 +1,1 @@
+"""What every shim builds on: the logs of inputs and of side effects, and the order of a step's threads."""

@@ -1,0 +1,329 @@
+"""Tells whether a change that is in the log is still in effect, so that a replay may leave it out.
+
+It is not if it was made on a disk that this machine does not have. Nor is it in a *scratch* file or folder, which the
+step made and has itself removed or moved since. A replay makes those again, since native code may use them in between.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import os
+import re
+import shutil
+import zlib
+from collections.abc import Iterable
+from os import close, fstat, fsync, listdir, lstat, stat, statvfs
+from os import open as open_for_real
+from pathlib import PurePath
+from stat import S_ISDIR
+
+from upwell._core.process import process
+from upwell._core.recording import excused, recall, record, site_of, unrecorded
+from upwell._native import Recorder, birth_ns, read_without_yielding
+from upwell._worker.replay import native_reads
+
+Disk = tuple[int, ...]
+"""Empty if it is shared. Otherwise its file system's ID, and then where it was seen, unless that ID is unique.
+A bind mount has a fourth number, for the folder that it shows."""
+
+_UNIQUE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
+_LOCAL = *_UNIQUE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
+_TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
+_MAX_CREATIONS = 4096
+_PUT_BACK = "user.upwell.put_back"
+
+is_guarded = False
+"""This is `upwell replay`, which has no private view of the disks and must leave them alone."""
+
+_creations: dict[str, tuple[int, bool, bytes | None]] = {}
+"""By path, the site at which its removal is to be noted, whether it is temporary, and the step that made it."""
+_remade: dict[str, str] = {}
+"""Each with its flag."""
+_put_back: set[str] = set()
+
+
+@excused
+def disk_of(path: str) -> Disk:
+    folder = path.rstrip(os.sep) or os.sep
+    while folder != os.path.dirname(folder):
+        folder = os.path.dirname(folder)
+        with contextlib.suppress(OSError, ValueError):
+            return _disk_at(folder)
+    return ()
+
+
+def _disk_at(folder: str) -> Disk:
+    disk = _disk(stat(folder).st_dev, statvfs(folder).f_fsid)
+    if disk and any((sources := _sources()).values()):
+        place = PurePath(place_of(os.path.join(folder, "*")))
+        if source := next((sources[str(it)] for it in place.parents if str(it) in sources), 0):
+            return *(*disk, 0, 0)[:3], source
+    return disk
+
+
+@functools.cache
+def _sources() -> dict[str, int]:
+    """By mount point, what tells a bind mount from those of other folders at the same path. It is 0 for any other."""
+    found = {}
+    for root, point, kind in _mount_table():
+        shown, at = list(PurePath(root).parts), list(PurePath(point).parts)
+        is_bound = kind in _LOCAL and root != os.sep and is_folder(point)
+        while shown and at and shown[-1] == at[-1]:
+            del shown[-1], at[-1]
+        found[point] = zlib.crc32(repr((shown, at)).encode()) if is_bound else 0
+    return found
+
+
+def _mount_table() -> list[tuple[str, str, str]]:
+    """The root, the mount point and the kind of each."""
+
+    def unescape(field: bytes) -> str:
+        return os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda it: bytes([int(it[1], 8)]), field))
+
+    with unrecorded(), native_reads.unseen():
+        table = read_without_yielding("/proc/self/mountinfo").splitlines()
+    rows = [(line.split(), line.partition(b" - ")[2].split()[0]) for line in table]
+    return [(unescape(fields[3]), unescape(fields[4]), os.fsdecode(kind)) for fields, kind in rows]
+
+
+@functools.lru_cache(256)
+def _disk(device: int, number: int) -> Disk:
+    with unrecorded(), native_reads.unseen():
+        with open("/proc/self/mountinfo", errors="replace") as table:
+            mounts = {line.split()[2]: line.partition(" - ")[2].split()[0] for line in table}
+        with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id", "rb") as file:
+            boot = zlib.crc32(file.read())
+            kind = mounts.get(f"{os.major(device)}:{os.minor(device)}", "btrfs")  # Its subvolumes are not listed.
+            if kind not in _LOCAL:
+                return ()
+            # Machines that were made from one image have the same root, by its ID.
+            if kind in _UNIQUE and device != stat(os.sep).st_dev:
+                return (number,)
+            return number or device, boot, zlib.crc32(os.uname().nodename.encode())
+    return (number,)
+
+
+def mounts() -> dict[str, Disk]:
+    """By mount point. One that is not local is not asked about, since its server may not answer."""
+    found: dict[str, Disk] = {}
+    for _, point, kind in _mount_table():
+        found[point] = ()
+        if kind in _LOCAL:
+            with unrecorded(), contextlib.suppress(OSError):
+                found[point] = _disk_at(point)
+    return found
+
+
+def disk_among(mounted: dict[str, Disk], path: str) -> Disk:
+    return next((mounted[str(folder)] for folder in PurePath(path).parents if str(folder) in mounted), ())
+
+
+def temporary_folders() -> list[str]:
+    return _real_paths(os.environ.get("TMPDIR") or _TEMPORARY[0], *_TEMPORARY)
+
+
+@functools.lru_cache(8)
+def _real_paths(*paths: str) -> list[str]:
+    with unrecorded():
+        return sorted(set(map(os.path.realpath, paths)))
+
+
+def is_emptied(folder: str, since_ns: int) -> bool:
+    """Whether a temporary folder has nothing left from before then. If it has, a file that has gone was taken."""
+    with unrecorded(), contextlib.suppress(FileNotFoundError), os.scandir(folder) as entries:
+        others = (entry.path for entry in entries if not entry.name.lstrip(".").startswith("upwell"))
+        return not any((birth_of(path) or since_ns) < since_ns for path in others)
+    return True
+
+
+def birth_of(path: str) -> int | None:
+    """In nanoseconds, if it is there and its file system says."""
+    with contextlib.suppress(OSError):
+        descriptor = open_for_real(path, os.O_PATH | os.O_NOFOLLOW)  # To close any other kind would give up locks.
+        try:
+            return birth_ns(descriptor)
+        finally:
+            close(descriptor)
+    return None
+
+
+def place_of(path: str) -> str:
+    """By the folder that it really lies in."""
+    folder, name = os.path.split(os.path.normpath(path))
+    with unrecorded():
+        return os.path.join(os.path.realpath(folder), name)
+
+
+def is_lost(path: str, disk: Disk) -> bool:
+    """Whether a logged change to this path, which was then on that disk, must be made again."""
+    if is_remade(path):
+        return True
+    present = disk_of(path)
+    is_elsewhere = len(disk) > 1 and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
+    is_elsewhere |= len(disk) > 3 and len(present) > 3 and disk[3] != present[3]
+    # `upwell replay` shows what the failed run saw, whatever disks it has.
+    return not is_debugging() and (disk[:1] != present[:1] or is_elsewhere)
+
+
+def is_debugging() -> bool:
+    """This is `upwell replay`, and the job itself may be alive."""
+    return "UPWELL_REPLAY" in os.environ
+
+
+def remade() -> dict[str, str]:
+    return _remade
+
+
+def is_remade(path: str) -> bool:
+    return _is_within(path, _remade.copy())
+
+
+def _is_within(path: str, others: Iterable[str]) -> bool:
+    return any(f"{os.path.normpath(path)}{os.sep}".startswith(each + os.sep) for each in others)
+
+
+@excused
+def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool = False) -> None:
+    path, site = os.path.normpath(path), site_of("removal", token)
+    step = branch.step if (branch := Recorder.branch()) else None
+    _creations[path] = site, is_temporary or _creations.pop(path, (0, False))[1], step
+    if len(_creations) > _MAX_CREATIONS:
+        _creations.pop(next(iter(_creations.copy())), None)
+    if is_logged and recall(site) and not is_remade(path):
+        _begin_to_remake(path)
+
+
+def creations_of(step: bytes) -> dict[str, bool]:
+    """What it has made and not removed, each with whether it is temporary."""
+    return {path: is_temporary for path, (_, is_temporary, maker) in _creations.copy().items() if maker == step}
+
+
+def _begin_to_remake(path: str) -> None:
+    """Unless the name is another file's by now. An empty *flag* beside it tells the next replay that it is not."""
+    job = process.actor.id if process.actor else (branch := Recorder.branch()) and branch.step
+    flag = os.path.join(os.path.dirname(path), f".upwell-{site_of(job, path):x}")
+    with unrecorded(), contextlib.suppress(OSError):
+        if exists(flag) and not is_guarded:
+            shutil.rmtree(path) if is_folder(path) else os.remove(path)
+    if not exists(path):
+        _remade[path] = flag
+        with contextlib.suppress(OSError):
+            if not is_guarded:
+                close(open_for_real(flag, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600))
+
+
+@excused
+def note_removal(path: str, *, is_move: bool) -> None:
+    """Before it is made. Others may write to the name of a file that is moved, unless that is a temporary one."""
+    site, is_temporary, _ = _creations.pop(os.path.normpath(path), (0, False, None))
+    if site and (is_temporary or not is_move or is_folder(path)):
+        record(site, None)
+
+
+def forget(path: str) -> None:
+    """A replay has come to its removal."""
+    _creations.pop(os.path.normpath(path), None)
+    for each in [each for each in _remade.copy() if _is_within(each, [os.path.normpath(path)])]:
+        with unrecorded(), contextlib.suppress(OSError, KeyError):
+            os.remove(_remade.pop(each))
+
+
+@excused
+def exists(path: str) -> bool:
+    try:
+        lstat(path)
+    except (OSError, ValueError):
+        return False
+    return True
+
+
+def missing_folders(path: str) -> tuple[str, ...]:
+    """Those above it."""
+    folder = os.path.dirname(os.path.normpath(path))
+    return () if not folder or exists(folder) else (*missing_folders(folder), folder)
+
+
+def is_folder(path: str) -> bool:
+    try:
+        return S_ISDIR(lstat(path).st_mode)
+    except (OSError, ValueError):
+        return False
+
+
+@excused
+def sync(file: str | int) -> None:
+    """The log must not say that a change was made while a power cut could still undo it."""
+    if Recorder.is_durable():
+        flush(file)
+
+
+def flush(file: str | int) -> None:
+    """Closing any descriptor of a file drops the process's locks on it, SQLite's too. So one that is open is used."""
+    with contextlib.suppress(OSError, ValueError):
+        if isinstance(file, int):
+            return fsync(file)
+        if (descriptor := _descriptor_of(file)) is not None:
+            return fsync(descriptor)
+        descriptor = open_for_real(file, os.O_RDONLY | os.O_NONBLOCK)
+        try:
+            fsync(descriptor)
+        finally:
+            close(descriptor)
+
+
+def _descriptor_of(path: str) -> int | None:
+    status = stat(path)
+    for descriptor in () if S_ISDIR(status.st_mode) else map(int, listdir("/dev/fd")):
+        with contextlib.suppress(OSError):
+            if os.path.samestat(fstat(descriptor), status):
+                return descriptor
+    return None
+
+
+def note_restore(put_back: list[str]) -> None:
+    """For a process that has been restored from an image, which had to make these files and folders."""
+    _disk.cache_clear()
+    _sources.cache_clear()
+    _put_back.clear()
+    note_put_back(put_back)
+
+
+@excused
+def absent(path: str) -> list[str]:
+    """What must be made for it to exist, or was by an earlier restore."""
+    with contextlib.suppress(OSError):
+        if not exists(path) or _PUT_BACK in os.listxattr(path):
+            return [*absent(folder), path] if (folder := os.path.dirname(path)) != path else []
+    return []
+
+
+def note_put_back(paths: list[str]) -> None:
+    _put_back.update(paths)
+    for path in paths:
+        with contextlib.suppress(OSError):
+            os.setxattr(path, _PUT_BACK, b"")
+
+
+def is_put_back(path: str) -> bool:
+    return bool(_put_back) and place_of(path) in _put_back
+
+
+def take_away(path: str) -> None:
+    """A replay has come to its logged removal. What the restore put back there had gone by it."""
+    if not _put_back:
+        return
+    with unrecorded():
+        within = [each for each in _put_back.copy() if _is_within(each, [place_of(path)])]
+        _put_back.difference_update(within)
+        for each in sorted(within, reverse=True):
+            with contextlib.suppress(OSError):
+                os.rmdir(each) if is_folder(each) else os.remove(each)
+
+
+def take_away_empty(folders: set[str]) -> None:
+    """Of those that were put back."""
+    for folder in sorted(folders & _put_back, reverse=True):
+        with contextlib.suppress(OSError):
+            os.rmdir(folder)
+            _put_back.discard(folder)

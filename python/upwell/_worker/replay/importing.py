@@ -1,0 +1,61 @@
+"""Makes each import a branch of its step, since only a worker that lacks the module runs its code.
+
+What that code reads would otherwise take the place of what the step reads later by the same function.
+"""
+
+from __future__ import annotations
+
+import importlib._bootstrap
+import threading
+from typing import Any
+
+from upwell._core.process import process
+from upwell._core.recording import Excuse, site_of
+from upwell._native import Noise, Recorder
+from upwell._worker.replay import native_reads
+
+
+class _Importers(threading.local):
+    """The branches that a thread has left for imports, outermost first."""
+
+    def __init__(self) -> None:
+        self.ids: list[int] = []
+
+
+_importers = _Importers()
+
+
+def importer() -> int | None:
+    """The branch for which the calling thread is importing, if it is."""
+    return _importers.ids[0] if _importers.ids else None
+
+
+def install() -> None:
+    """At the lock that an import holds, so that no frame comes between a module and its importer."""
+    manager = importlib._bootstrap._ModuleLockManager  # type: ignore[attr-defined]
+    real_enter, real_exit = manager.__enter__, manager.__exit__
+
+    def enter(self: Any) -> None:
+        real_enter(self)
+        self.upwell_excuse = Noise.set_excuse(Excuse.LOADING)
+        Noise.set_excuse(max(self.upwell_excuse, Excuse.LOADING))
+        if process.actor and not _importers.ids:  # What an import reads is taken to be its module.
+            self.upwell_reads = native_reads.unseen()
+            self.upwell_reads.__enter__()
+        was_paused = Recorder.set_paused(False)  # Even then it draws from the step's generators.
+        branch = Recorder.branch()
+        Recorder.set_paused(was_paused)
+        if branch:
+            self.upwell_outer = Recorder.enter(branch.sibling(site_of("import", self._name)))
+            _importers.ids.append(branch.id)
+
+    def leave(self: Any, *args: Any) -> None:
+        if hasattr(self, "upwell_outer"):
+            Recorder.enter(self.upwell_outer)
+            _importers.ids.pop()
+        if hasattr(self, "upwell_reads"):
+            self.upwell_reads.__exit__(None, None, None)
+        Noise.set_excuse(self.upwell_excuse)
+        real_exit(self, *args)
+
+    manager.__enter__, manager.__exit__ = enter, leave

@@ -1,0 +1,89 @@
+"""Notes the files and folders that a worker's steps make.
+
+A replay from the beginning would make them again on another machine, but a restored image would only miss them.
+And after a checkpoint nothing would make them again, so they are synced ahead of it.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+from collections.abc import Callable
+from typing import Any
+
+from upwell._core.process import process, thread
+from upwell._native import OwnFiles
+
+_MAX_FOLDERS = 64
+_MAX_PATHS = 8
+"""Of one folder. Whatever else is there is on the same disk."""
+
+_latest: dict[str, dict[str, bytes | None]] = {}
+"""By folder, each with the task that made it."""
+_unsynced: dict[bytes | None, set[str]] = {}
+"""By task, of which only the latest matters."""
+on_write: Callable[[str], None] | None = None
+
+
+def note(path: Any, *, step: bytes | None = None) -> None:
+    """A thread that runs no step says for which `step` it was made."""
+    task = step if step and process.actor is None else _task()
+    with contextlib.suppress(OSError, TypeError, KeyError):  # Another thread may be here too.
+        path = os.path.abspath(os.fsdecode(path))
+        if on_write:
+            on_write(path)
+        if "/.cache/" not in path and "/__pycache__" not in path:
+            if task not in _unsynced:
+                _unsynced.clear()
+            _unsynced.setdefault(task, set()).add(path)
+            paths = _latest.setdefault(os.path.dirname(path), {})
+            paths[path] = task
+            for noted, limit in (paths, _MAX_PATHS), (_latest, _MAX_FOLDERS):
+                for oldest in list(noted)[:-limit]:
+                    del noted[oldest]
+
+
+def is_recent(path: str) -> bool:
+    return path in _latest.get(os.path.dirname(path), ())
+
+
+def by_this_job() -> list[str]:
+    """But for the files that are still open, and their folders, which an image takes along."""
+    task = _task()
+    made = [path for paths in list(_latest.values()) for path, maker in list(paths.items()) if maker == task]
+    opened = [path + os.sep for path in _open_paths()] if made else []
+    return [path for path in made if not any(each.startswith(os.path.realpath(path) + os.sep) for each in opened)]
+
+
+def in_use() -> set[str]:
+    """What is open or mapped."""
+    with open("/proc/self/maps", "rb") as table:
+        return _open_paths() | {os.fsdecode(line[line.find(b"/") : -1]) for line in table}
+
+
+def _open_paths() -> set[str]:
+    paths = set()
+    for descriptor in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):  # Another thread may close it meanwhile.
+            paths.add(os.readlink(f"/proc/self/fd/{descriptor}"))
+    return paths
+
+
+def unsynced() -> set[str]:
+    if written := OwnFiles.take_written():
+        _unsynced.setdefault(_task(), set()).update(written)
+    return set(_unsynced.get(_task(), ()))
+
+
+def sync(paths: set[str]) -> None:
+    """With their folders. A file that is still open may be written to again, so it is not crossed off."""
+    if not paths:
+        return
+    opened = _open_paths()
+    for noted in list(_unsynced.values()):
+        noted -= {path for path in paths if os.path.realpath(path) not in opened}
+    OwnFiles.sync(list(paths))
+
+
+def _task() -> bytes | None:
+    return thread.run.id if thread.run and process.actor is None else None

@@ -1,0 +1,371 @@
+"""What is common to all requests of the outside world: to files, other processes and servers.
+
+A request is known by its place in the code and all of its arguments, and is logged with its outcome. One that is in the
+log is never performed again. A change is saved as begun before it is made, and as done before the code goes on.
+"""
+
+from __future__ import annotations
+
+import os
+import pickle
+import sys
+import threading
+import time
+import zlib
+from collections.abc import Callable
+from types import FrameType
+from typing import Any, NamedTuple, TypeVar
+
+from upwell._core import recording
+from upwell._core.process import attached, process, thread
+from upwell._core.recording import recall, record, replayed, site_of, unrecorded
+from upwell._native import CoveredChanges, Noise, Performer, Recorder
+from upwell._worker.patching import sites
+from upwell._worker.patching.sites import Author
+from upwell._worker.replay import disks, markers
+from upwell._worker.replay.spawning import here
+
+T = TypeVar("T")
+
+_INLINE_BYTES = 32 << 10
+"""What is larger goes to the object store..."""
+_MAX_TAPED_BYTES, _LATE_INLINE_BYTES = 16 << 20, 512
+"""...as nearly all does once a step has put this much on its tape, since that moves between nodes in one piece."""
+_RUNNERS = (
+    "/input_streams.py",
+    "/completions.py",
+    "/forks.py",
+    "/wakeups.py",
+    "/concurrency/", "/spawning.py", "/resting.py", "/resting_tasks.py", "/background.py",
+    "/serving.py",
+    "/task_context.py",
+)
+"""These parts of the engine call the user's functions, and `os.remove` may be one."""
+_GO_BETWEENS = "_open_object", "_open_raw", "_run_command", "_write_array"
+"""Stand-ins that leave it to another to make the request."""
+_SOURCE_READERS = "/inspect.py", "/linecache.py"
+_MAX_GAP_S = 0.5
+"""In a longer one this machine may have been frozen and given up."""
+_TOUCHED = site_of("outside")
+
+_taped: tuple[bytes | None, int] = None, 0
+"""The latest step, and how much it has put on its tape."""
+_bytes_read = _saves = 0
+_is_unrecorded = False
+_doubted: bytes | None = None
+_askers: set[bytes | None] = set()
+"""Up to two of the overlapping calls that have used the outside since the last save. A replay of one would see what
+another goes on to change."""
+restores = 0
+"""How often this process has gone on from a cut."""
+is_cut_in_reserve = False
+
+
+class _Begun(NamedTuple):
+    intent: Any
+
+
+class _Raised(NamedTuple):
+    error: Exception
+
+
+class _Large(NamedTuple):
+    kept: str
+
+
+class Summary(NamedTuple):
+    """Stands in the log for bytes that are not there."""
+
+    size_bytes: int
+    checksum: int
+    kept: str | None = None
+    """Their name in the object store, if it had room."""
+
+    @staticmethod
+    def of(content: bytes, kept: str | None = None) -> Summary:
+        return Summary(len(content), zlib.crc32(content), kept)
+
+    def matches(self, content: bytes) -> bool:
+        return self[:2] == Summary.of(content)[:2]
+
+
+def keep(content: bytes, *, is_file: bool = False) -> bytes | Summary:
+    """What to record in place of these bytes. A file's can be read anew, so they do not wait for room on the disks."""
+    if len(content) > Recorder.room_bytes():
+        return summarise(content)
+    kept = _store_if_large(content, is_file=is_file)
+    return Summary.of(content, kept) if kept else content
+
+
+def summarise(content: bytes) -> Summary:
+    """For what is too much to keep. That is noise, so the process is saved ahead of its next output instead."""
+    touch_unrecorded()
+    Noise.note()
+    CoveredChanges.note_untaped_read()
+    return Summary.of(content)
+
+
+def _store_if_large(content: bytes, *, is_file: bool = False) -> str | None:
+    global _taped
+    if len(content) <= _LATE_INLINE_BYTES:
+        return None
+    step = thread.run.id if thread.run else _taped[0]
+    taped_bytes = _taped[1] if step == _taped[0] else 0
+    if len(content) > _INLINE_BYTES or taped_bytes > _MAX_TAPED_BYTES:
+        return Recorder.keep(content, is_file)
+    _taped = step, taped_bytes + len(content)
+    return None
+
+
+def fetch(entry: bytes | Summary) -> bytes | None:
+    if isinstance(entry, bytes):
+        return entry
+    return Recorder.fetch(entry.kept) if entry.kept else None
+
+
+class Request:
+    """Making one takes its entries from the log."""
+
+    def __init__(
+        self, site: int, path: str | None = None, *, asks: bool = False, changes: bool = False, appends: bool = False
+    ) -> None:
+        """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
+        touch()
+        self._site, self._path = site, path
+        if markers.is_shown(path):
+            Recorder.discard(site)
+        self.was_begun = False
+        self.intent: Any = None
+        """What the attempt that began the change noted of what it found."""
+        while (past := recall(site)) and isinstance(past[0], _Begun):
+            self.was_begun, self.intent = True, past[0].intent
+        if past and isinstance(past[0], _Large):
+            past = (pickle.loads(whole),) if (whole := Recorder.fetch(past[0].kept)) else None
+        self.is_logged = past is not None
+        self._outcome = past[0] if past else None
+        if path and markers.note_request(path, is_logged=self.is_logged, asks=asks, changes=changes, appends=appends):
+            save(path, waits=False)
+
+    def outcome(self) -> Any:
+        """Of one that is logged."""
+        if isinstance(self._outcome, _Raised):
+            raise self._outcome.error
+        return self._outcome
+
+    def begin(self, intent: Any = None) -> bool:
+        """Returns whether the process has gone on from a cut meanwhile. The change may then have been made."""
+        earlier = restores
+        if not self.was_begun:
+            self.was_begun, self.intent = True, intent
+            for _ in range(2):  # The answer to a save may lie waiting while its machine is frozen.
+                began_at = time.monotonic()
+                record(self._site, _Begun(intent))
+                save(self._path, is_done=False)
+                if not may_have_frozen(began_at):
+                    break
+        return restores != earlier
+
+    def carry_out(self, act: Callable[[], Any], entry_of: Callable[[Any], Any] = lambda value: value) -> Any:
+        """Logs what `act` raises, or `entry_of` what it returns, and saves that if a change was begun."""
+        try:
+            with unrecorded():
+                value = act()
+        except Exception as error:
+            self.end(raised(error))
+            raise
+        self.end(entry_of(value))
+        return value
+
+    def end(self, entry: Any) -> None:
+        try:
+            whole = pickle.dumps(entry)
+        except Exception:  # It has a path of a class that only this process knows.
+            return touch_unrecorded()
+        kept = _store_if_large(whole)
+        Recorder.record(self._site, pickle.dumps(_Large(kept)) if kept else whole)
+        if self.was_begun:
+            save(self._path, follows_up=True)
+
+
+def raised(error: Exception) -> _Raised:
+    """The entry of a request that has failed."""
+    try:
+        pickle.loads(pickle.dumps(error))
+    except Exception:
+        return _Raised(OSError(repr(error)))
+    return _Raised(error)
+
+
+def observe(site: int, act: Callable[[], T], path: str | None = None) -> T:
+    """What `act` returned or raised in an earlier attempt, or else what it does now."""
+    request = Request(site, path, asks=True)
+    return request.outcome() if request.is_logged else request.carry_out(act)  # type: ignore[no-any-return]
+
+
+def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, follows_up: bool = False) -> None:
+    """For the sake of a change, which may be to just one `path`. An empty one stands for a memory map."""
+    global _saves
+    _saves += 1
+    if waits:
+        _askers.clear()
+    Noise.look_at_threads()
+    if is_in_unrecorded_task():
+        if waits and _is_asked_by_user():  # A library's own files may have other names in each process.
+            doubt_changes_ahead()
+        Noise.save_ahead()
+    has_marker = markers.note_change(path, is_done=is_done)
+    if (strand := here.strand) and strand.is_background:
+        with strand.turns.mutex:
+            strand.record_inputs()
+    # A replay's scratch is no new change. To turn to a cut for it would leave it lying.
+    follows_up = follows_up or bool(path and disks.is_remade(path))
+    Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
+
+
+def _is_asked_by_user() -> bool:
+    frame: FrameType | None = sys._getframe()
+    while frame and sites.is_by(frame, Author.ENGINE, Author.STANDARD_LIBRARY):
+        frame = frame.f_back
+    return frame is not None and sites.is_by(frame, Author.USER)
+
+
+def doubt_changes_ahead() -> None:
+    """Those that are logged may hold what a task has now read afresh. It goes on from any cut in reserve.
+
+    If there was none the first time, a later one is this very attempt's."""
+    global _doubted
+    if is_in_unrecorded_task() and _doubted != recording.step_with_unrecorded and Recorder.has_changes_ahead():
+        _doubted = recording.step_with_unrecorded
+        Performer(attached().session).report_doubt()
+
+
+def compare_written(site: int, checksum: int) -> None:
+    """The same where it is known what was written."""
+    if is_in_unrecorded_task() and replayed(site_of("written", site), lambda: checksum) != checksum:
+        Performer(attached().session).report_doubt()
+
+
+def is_in_unrecorded_task() -> bool:
+    step = None if process.actor else recording.step_with_unrecorded
+    return bool(step and (branch := Recorder.branch()) and branch.step == step)
+
+
+def may_have_frozen(since: float) -> bool:
+    """If so, only another save can show that this attempt is still the step's."""
+    return time.monotonic() - since > _MAX_GAP_S
+
+
+def count_saves() -> int:
+    return _saves
+
+
+def save_news(path: str | None = None, *, only_reads: bool = False) -> None:
+    """Ahead of a change that may as well be made twice, provided that it is the same change."""
+    markers.note_change(path, is_done=False)
+    if (
+        (here.strand and here.strand.is_background)
+        or (Recorder.usage() or (1,))[0]
+        or len(_askers) > 1
+        or CoveredChanges.has_untaped_reads()
+        or (Noise.has_new_draw() and not only_reads)
+    ):
+        save(path, is_done=False, follows_up=only_reads)
+
+
+def asker(depth: int = 1) -> tuple[FrameType, Author] | None:
+    """For a stand-in: the frame that called it, and whose code that is working for. None if nothing is to be logged."""
+    if not Recorder.is_recording():
+        return None
+    frame = caller = sys._getframe(depth).f_back
+    while frame and (sites.is_by(frame, Author.STANDARD_LIBRARY) or frame.f_code.co_name in _GO_BETWEENS):
+        if frame.f_code.co_filename.endswith(_SOURCE_READERS):
+            return None
+        frame = frame.f_back
+    if caller is None or sites.is_importing(caller):
+        return None
+    if frame is None or not sites.is_by(frame, Author.ENGINE):
+        return caller, Author.PACKAGE if frame and sites.is_by(frame, Author.PACKAGE) else Author.USER
+    return (caller, Author.USER) if any(part in frame.f_code.co_filename for part in _RUNNERS) else None
+
+
+def is_stray() -> bool:
+    """Whether this is a library's thread in an actor, which has outlived its step and so has no tape."""
+    if not process.actor or threading.get_ident() == threading.main_thread().ident:
+        return False
+    is_paused = Recorder.set_paused(False)
+    Recorder.set_paused(is_paused)
+    return not is_paused and not Recorder.is_recording() and not sites.is_importing(sys._getframe())
+
+
+def note_stray_change() -> None:
+    """For a stand-in. A replay of a plain actor's calls would have such a thread make its changes again, so the next
+    reply is given a checkpoint. So it is if the thread still has a tape, since it may go on from there without one."""
+    actor = process.actor
+    is_covered = CoveredChanges.was_covered() and not is_cut_in_reserve
+    if actor and not actor.overlap and ((is_stray() and not is_covered) or _is_librarys_branch()):
+        Noise.note()
+
+
+def _is_librarys_branch() -> bool:
+    current = threading.current_thread()
+    return "upwell_step" in vars(current) and here.strand is None and Recorder.is_recording() and current.daemon
+
+
+def path_of(argument: Any) -> str | None:
+    """The absolute path, if the argument is a path."""
+    if not isinstance(argument, str | bytes | os.PathLike):
+        return None
+    path = os.fsdecode(argument)
+    try:
+        return path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
+    except OSError:  # The working directory has been removed.
+        return path
+
+
+def describe(argument: Any) -> object:
+    """What stands for an argument in a request's site. It is the same in every process."""
+    if isinstance(argument, list | tuple):
+        return tuple(map(describe, argument))
+    if isinstance(argument, os.PathLike):
+        return type(argument).__name__, os.fspath(argument)
+    return argument if isinstance(argument, str | bytes | int | float | None) else type(argument).__name__
+
+
+def touch(read_bytes: int = 0) -> None:
+    """`read_bytes` are those that the kernel has counted, and that a replay will be given."""
+    global _bytes_read
+    _bytes_read += read_bytes
+    if process.actor and process.actor.background and len(_askers) < 2:
+        _askers.add(branch.step if (branch := Recorder.branch()) else None)
+    Recorder.confirm_past()
+    Recorder.decide(_TOUCHED, True)  # So that the call's end is looked at.
+
+
+def touch_unrecorded() -> None:
+    global _is_unrecorded
+    _is_unrecorded = True
+    Recorder.note_unrecorded()
+    touch()
+
+
+def take_reads() -> tuple[int, bool]:
+    """Since last time: how much was read and recorded, and whether anything was seen to go unrecorded."""
+    global _bytes_read, _is_unrecorded
+    reads, _bytes_read, _is_unrecorded = (_bytes_read, _is_unrecorded), 0, False
+    return reads
+
+
+def report_change(what: str) -> None:
+    if process.is_worker:
+        Performer(attached().session).report_divergence(f"{what} is not what it was when it was first read")
+
+
+def report_changed_file(path: str) -> None:
+    """A task whose calls all come out the same might as well have read the later file, so it fails only if one differs.
+    Changes are not compared, so it fails at once if any lie ahead."""
+    if process.is_worker:
+        if not (has_changes_ahead := Recorder.has_changes_ahead()):
+            report_change(f"the file {path}")
+        Performer(attached().session).report_read_afresh()
+        if has_changes_ahead:
+            report_change(f"the file {path}")

@@ -1,0 +1,363 @@
+"""Which files are a job's own, and where a replay may write.
+
+A file is the job's if the job made it, or began it afresh. If that is lost with its disk, the checkpoint or the replay
+makes it again, and it is then *rebuilt*: each change that the log has for it is made once more.
+
+A replay changes no other file. If it finds another's at one of its paths, the job's is *displaced*. It lies under a
+hidden name beside that one, and the job's own uses of the path lead there.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import re
+import shutil
+import time
+from pathlib import PurePath
+from typing import Any
+
+from upwell._core.process import attached, process, thread
+from upwell._core.recording import recall, record, site_of, unrecorded
+from upwell._native import OwnFiles, Recorder
+from upwell._worker.replay import disks
+
+_MAX_ADOPTED_BYTES = 32 << 20
+_MAKER = "user.upwell.maker"
+_MAX_STEM_BYTES = 200
+_HIDDEN = re.compile(r"(^|/)\.[^/]+\.upwell-[0-9a-f-]{8,}$")
+_CLOCK_OF_FILES = 5
+"""CLOCK_REALTIME_COARSE."""
+
+rebuilt: set[str] = set()
+displaced: dict[str, str] = {}
+"""Each with the hidden name."""
+appended: dict[str, int] = {}
+"""The files that the job has made and has only appended to, each with what it has added by handles that it has closed.
+One that holds more than the job has added is a log that others share."""
+unique: set[str] = set()
+"""Its temporary files and folders. Whatever has one of these names, on any machine, is from an attempt of this job."""
+first_names: dict[str, str] = {}
+"""Of those that are named by a PID."""
+_removed: set[str] = set()
+"""The log says that the job removed these, but what is here is another's."""
+_adopted: set[str] = set()
+"""An actor's maps that others have made."""
+_is_in_use = False
+"""One of those has anything in it."""
+starts_over = False
+"""An earlier recovery on this disk has been set aside, so what the job went on to make here must be made again too."""
+_forked_ns: int | None = None
+"""When a replay first started a child."""
+
+
+def install() -> None:
+    os.register_at_fork(before=_note_fork)
+
+
+def _note_fork() -> None:
+    global _forked_ns
+    if _forked_ns is None and Recorder.is_recording() and Recorder.is_replaying() | Recorder.has_changes_ahead():
+        with unrecorded():
+            _forked_ns = time.clock_gettime_ns(_CLOCK_OF_FILES)
+        note_use()
+
+
+def end_task() -> None:
+    global _is_in_use, _forked_ns, starts_over
+    OwnFiles.end_task()
+    if _is_in_use:
+        _is_in_use, _forked_ns, starts_over = False, None, False
+        for noted in rebuilt, displaced, appended, unique, first_names, _removed:
+            noted.clear()
+
+
+def note_use() -> None:
+    global _is_in_use
+    _is_in_use = True
+
+
+def note(path: str, *, may_be_shared: bool = False) -> None:
+    """The job has made it. A recovery may bring it back to this disk, with a checkpoint that knows only another's."""
+    with unrecorded():
+        OwnFiles.add(path)
+        if rebuilt or (not may_be_shared and disks.disk_of(path)):
+            mark(path, job_name())
+
+
+def mark(path: str, job: str) -> None:
+    """If its file system has no attributes, it will be taken for another's."""
+    with contextlib.suppress(OSError):
+        os.setxattr(path, _MAKER, _mark_of(path, job), follow_symlinks=False)
+
+
+def is_marked(path: str, job: str) -> bool:
+    """Whether an attempt of this job has made it."""
+    with contextlib.suppress(OSError):
+        return os.getxattr(path, _MAKER, follow_symlinks=False) == _mark_of(path, job)
+    return False
+
+
+def maker_of(path: str) -> str | None:
+    with contextlib.suppress(OSError):
+        return os.getxattr(path, _MAKER, follow_symlinks=False).partition(b" ")[0].decode(errors="replace")
+    return None
+
+
+def _mark_of(path: str, job: str) -> bytes:
+    """A copy of the file may be given its attributes."""
+    with unrecorded():
+        return f"{job} {os.lstat(path).st_ino}".encode()
+
+
+def note_all(path: str) -> None:
+    """The job has made it, and what is in it."""
+    with unrecorded():
+        note(path)
+        for folder, folders, names in os.walk(path) if disks.is_folder(path) else ():
+            for name in (*folders, *names):
+                note(os.path.join(folder, name))
+
+
+def note_temporary(path: str) -> None:
+    """Only those whom the job tells can know of it, so all that comes to be in it is the job's too."""
+    with unrecorded():
+        OwnFiles.add(path, is_tree=True)
+    unique.add(disks.place_of(path))
+    note_use()
+
+
+def note_map(path: str) -> None:
+    """A file that the job maps for writing is its state as its memory is, whoever made it. But a large one is more
+    likely a data set of which each machine has a copy, since NumPy maps for writing unless it is told not to."""
+    with unrecorded():
+        if os.stat(path).st_size <= _MAX_ADOPTED_BYTES and not OwnFiles.has(path):
+            OwnFiles.add(path)
+            _adopted.add(path)
+
+
+def is_adopted(path: str) -> bool:
+    return path in _adopted
+
+
+def note_birth(path: str, token: int, *, is_logged: bool) -> None:
+    """Once the job has made it. A replay rebuilds what has gone from a temporary folder along with all else."""
+    if (folder := os.path.dirname(disks.place_of(path))) not in disks.temporary_folders():
+        return
+    if not is_logged:
+        with unrecorded():
+            born_ns = disks.birth_of(path) or time.time_ns()
+        record(site_of("birth", token), born_ns)
+        return
+    past, is_gone = recall(site_of("birth", token)), not disks.exists(path) and not disks.is_remade(path)
+    if past and is_gone and not disks.is_debugging() and disks.is_emptied(folder, past[0]):
+        note_rebuilt(path)
+
+
+def has(path: str) -> bool:
+    with unrecorded():
+        return OwnFiles.has(path) or disks.is_remade(path) or disks.is_put_back(path)
+
+
+def is_childs(path: str, size_bytes: int) -> bool:
+    """Whether a child of this replay has made it again, as the first run found it."""
+    with unrecorded():
+        return (
+            _forked_ns is not None
+            and (disks.birth_of(path) or 0) >= _forked_ns
+            and os.lstat(path).st_size == size_bytes
+        )
+
+
+def note_opening(path: str, flags: int, *, is_afresh: bool) -> None:
+    if is_afresh:
+        with unrecorded():
+            note(os.path.realpath(path), may_be_shared=is_log(flags))
+        note_use()
+    if is_afresh and is_log(flags):
+        appended[path] = 0
+    elif not is_log(flags):
+        appended.pop(path, None)
+
+
+def is_log(flags: int) -> bool:
+    return flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY | os.O_APPEND
+
+
+def note_move(source: str, target: str | None) -> None:
+    """The job has moved a file or a folder, or removed it."""
+    with unrecorded():
+        if target:
+            OwnFiles.follow_move(source, target)
+        if not disks.exists(source):
+            OwnFiles.remove(source)
+    appended.pop(source, None)
+    if rebuilt or unique:
+        rebuilt.discard(place := disks.place_of(source))
+        unique.discard(place)
+
+
+def is_rebuilt(path: str) -> bool:
+    return bool(rebuilt) and _nearest(find(path), rebuilt) is not None
+
+
+def is_lost(path: str, disk: disks.Disk) -> bool:
+    """Whether a logged change to this path, which was then on that disk, is not there."""
+    if is_rebuilt(path) or disks.is_lost(path, disk):
+        return True
+    if not (starts_over and disk and disk in _rebuilt_disks()):
+        return False
+    return not disks.exists(path) or has(path) or is_marked(path, job_name())
+
+
+def _rebuilt_disks() -> set[disks.Disk]:
+    return {disks.disk_of(folder + os.sep + "*") for folder in set(map(os.path.dirname, rebuilt.copy()))}
+
+
+def is_redone(path: str, disk: disks.Disk) -> bool:
+    """Whether it is not there, and the file that is may be given it."""
+    return is_lost(path, disk) and has(find(path))
+
+
+def _nearest(path: str, places: Any) -> str | None:
+    place = PurePath(disks.place_of(path))
+    return next((str(each) for each in (place, *place.parents) if str(each) in places), None)
+
+
+def has_displaced() -> bool:
+    for path, hidden in OwnFiles.take_displaced():  # By native code.
+        displaced[path] = hidden
+        note_rebuilt(hidden)
+        warn_of_displacement(path)
+    return bool(displaced)
+
+
+def follow_in_command(command: Any) -> Any:
+    """Wherever it has the whole path."""
+    if not has_displaced():
+        return command
+    if isinstance(command, list | tuple):
+        return [follow_in_command(word) for word in command]
+    if not isinstance(command, str | os.PathLike) or not isinstance(text := os.fspath(command), str):
+        return command
+    for path in displaced.copy():
+        text = find(path).join(re.split(rf"(?<![\w./-]){re.escape(path)}(?![\w.-])", text))
+    return text
+
+
+def find(path: str) -> str:
+    """Where the job's file of this name is."""
+    if not has_displaced() or not (top := _nearest(path, displaced)) or not disks.exists(displaced[top]):
+        return path
+    return displaced[top] + disks.place_of(path)[len(top) :]
+
+
+def follow(argument: Any, path: str | None) -> Any:
+    """For a function's argument that stands for this path."""
+    if not path or (place := find(path)) == path:
+        return argument
+    return as_kind_of(argument, place)
+
+
+def as_kind_of(argument: Any, path: str) -> Any:
+    if isinstance(argument, PurePath):
+        return type(argument)(path)
+    return os.fsencode(path) if isinstance(argument, bytes) else path
+
+
+def release(path: str) -> None:
+    """A task is about to replace what is at this path, as it would have had it begun here. An actor never does, since
+    it may have come to lie beside another that keeps a file of the same name."""
+    if not process.actor and has_displaced() and (hidden := displaced.pop(disks.place_of(path), None)):
+        OwnFiles.set_displaced(displaced)
+        rebuilt.discard(hidden)
+        _discard(hidden)
+
+
+def make_room(path: str, *, keeps_contents: bool = False) -> str:
+    """Where a replay may make again a change that was lost. If it `keeps_contents`, it begins from what is here."""
+    if has(place := find(path)):
+        return place
+    with unrecorded():
+        if is_marked(place, job_name()) and not disks.is_folder(place):
+            set_aside(place, job_name())
+        elif disks.exists(place):
+            found, place = place, displace(place, job_name())
+            if keeps_contents and os.path.isdir(found):
+                shutil.copytree(found, place, symlinks=True)
+            elif keeps_contents:
+                shutil.copy2(found, place)
+            warn_of_displacement(found)
+    note_rebuilt(place)
+    return place
+
+
+def note_rebuilt(path: str) -> None:
+    note(path)
+    rebuilt.add(disks.place_of(path))
+    note_use()
+
+
+def note_left_in_place(path: str) -> None:
+    """A replay has come to the logged removal of what is another's here."""
+    _removed.add(disks.place_of(path))
+    note_use()
+
+
+def was_left_in_place(path: str) -> bool:
+    return bool(_removed) and _nearest(path, _removed) is not None
+
+
+def job_name() -> str:
+    job = process.actor.id if process.actor else (branch := Recorder.branch()) and branch.step
+    return f"{site_of(job or (thread.run and thread.run.id)):x}"
+
+
+def hidden_name(path: str, job: str) -> str:
+    folder, name = os.path.split(disks.place_of(path))
+    return os.path.join(folder, f".{os.fsdecode(os.fsencode(name)[:_MAX_STEM_BYTES])}.upwell-{job}")
+
+
+def displace(path: str, job: str) -> str:
+    """Returns the hidden name, which is free. What an earlier recovery left there is made again by this one."""
+    has_displaced()
+    hidden = displaced[disks.place_of(path)] = hidden_name(path, job)
+    OwnFiles.set_displaced(displaced)
+    note_use()
+    _discard(hidden)
+    return hidden
+
+
+def set_aside(path: str, job: str) -> None:
+    """Frees the path of what is known to be the job's own, from an attempt that this one cannot go on from."""
+    global starts_over
+    starts_over = True
+    note_use()
+    with unrecorded():
+        folder, name = os.path.split(hidden_name(path, job))
+        while OwnFiles.has(folder) and not os.path.ismount(folder) and os.access(os.path.dirname(folder), os.W_OK):
+            folder = os.path.dirname(folder)  # Its own folders are to be as it had them.
+        shutil.move(path, os.path.join(folder, f"{name}-{os.urandom(4).hex()}"))
+
+
+def is_hidden(entry: Any) -> bool:
+    """Whether a recovery has put it in its folder, so that no listing is to show it."""
+    name = os.fsdecode(entry)
+    return ".upwell-" in name and _HIDDEN.search(name) is not None
+
+
+def _discard(hidden: str) -> None:
+    with unrecorded(), contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(hidden) if disks.is_folder(hidden) else os.remove(hidden)
+
+
+def warn_of_displacement(path: str) -> None:
+    news = f"has been recovered where {path} is another file. That is left alone, and its own is {find_hidden(path)}."
+    if process.actor:
+        process.actor.warn(f"displaced {path}", news)
+    elif thread.run:
+        attached().session.warn_once(thread.run.driver, f"displaced:{path}", f"The task {thread.label} {news}")
+
+
+def find_hidden(path: str) -> str:
+    return displaced[disks.place_of(path)]

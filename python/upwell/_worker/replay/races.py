@@ -1,0 +1,128 @@
+"""No record has the order in which threads change the memory that they share. So a job that has had two gets cuts.
+
+The one exception is a *waiter*: a thread that a task's own code keeps in order to wait for refs.
+"""
+
+from __future__ import annotations
+
+import _queue
+import os
+import sys
+import threading
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+from upwell._core import objects
+from upwell._core.process import attached, process
+from upwell._native import Performer, Races, Recorder
+from upwell._worker.patching import sites
+from upwell._worker.patching.sites import Author
+from upwell._worker.replay.spawning import here
+
+_WAITS = objects.get.__code__, objects.wait.__code__
+_MAX_LINES = 32
+"""Of the user's, between a waiter's start and its first wait."""
+
+
+class _Here(threading.local):
+    is_programs = False
+    """Otherwise it is one of the engine's threads, or has been started by one."""
+
+
+_here = _Here()
+waiters: set[int] = set()
+
+
+def install() -> None:
+    _here.is_programs = True
+    os.register_at_fork(after_in_child=Races.forget_threads)
+
+
+def _is_programs() -> bool:
+    return _here.is_programs or here.strand is not None
+
+
+def note() -> None:
+    if _is_programs():
+        Races.note()
+
+
+def is_harmless(thread: threading.Thread) -> bool:
+    """tqdm's only draws progress bars again. A queue's feeder only writes to a pipe, which the net sees."""
+    return thread.name.startswith(("upwell", "QueueFeederThread")) or type(thread).__module__ == "tqdm._monitor"
+
+
+def prelude(starter: FrameType | None, *, is_daemon: bool) -> Callable[[], None] | None:
+    """What a thread that is being started must do first, if anything. It must then call `end_thread` last."""
+    if not _is_programs():
+        return None
+    is_traced = threading.gettrace() or threading.getprofile()
+    if is_daemon and process.actor is None and starter and sites.is_by(starter, Author.USER) and not is_traced:
+        note_waiters()
+        return _Trial().begin
+    Races.note()
+    return _begin_racer
+
+
+def note_waiters() -> None:
+    """A replay that differs may do so for their order, and must then fail rather than mix two runs."""
+    if Recorder.is_replaying():
+        Performer(attached().session).report_read_afresh()
+
+
+def is_librarys(starter: FrameType) -> bool:
+    while starter.f_back and sites.is_by(starter, Author.ENGINE):
+        starter = starter.f_back
+    return sites.is_by(starter, Author.PACKAGE)
+
+
+def begin_late() -> None:
+    """For a thread that has only waited so far."""
+    Races.note()
+    _begin_racer()
+
+
+def end_thread() -> None:
+    sys.settrace(None)
+    sys.setprofile(None)
+    waiters.discard(threading.get_ident())
+    Races.end_thread()
+
+
+def _begin_racer() -> None:
+    _here.is_programs = True
+    if process.actor is None:  # An actor's cuts never end.
+        Races.follow_thread()
+
+
+class _Trial:
+    """Until it waits for a ref, a waiter calls only the user's own functions, and takes one piece of work at most."""
+
+    _lines = _takes = 0
+
+    def begin(self) -> None:
+        _here.is_programs = True
+        sys.settrace(self._look)
+        sys.setprofile(self._look)
+
+    def _look(self, frame: FrameType, event: str, callee: Any) -> Any:
+        is_waiter = frame.f_code in _WAITS
+        if Races.is_collecting() or (not is_waiter and self._is_idle(frame, event, callee)):
+            return self._look
+        sys.settrace(None)
+        sys.setprofile(None)
+        if not is_waiter:
+            return Races.follow_thread()
+        waiters.add(threading.get_ident())
+        return Races.begin_waiter()
+
+    def _is_idle(self, frame: FrameType, event: str, callee: Any) -> bool:
+        if not sites.is_by(frame, Author.USER):
+            return not self._lines and (frame.f_globals is vars(threading) or sites.is_by(frame, Author.ENGINE))
+        self._lines += event == "line"
+        if event == "c_call":
+            self._takes += 1
+            is_take = callee.__name__ == "get" and isinstance(getattr(callee, "__self__", None), _queue.SimpleQueue)
+            return is_take and self._takes == 1
+        return self._lines <= _MAX_LINES

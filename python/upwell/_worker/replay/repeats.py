@@ -1,0 +1,117 @@
+"""A command, a request or a conversation that was under way at a death may or may not have taken effect.
+
+A death just before the other side acts, and one just after, leave the same log. So it is made again and the driver is
+told, unless its step has asked for no retries. See journal/unknown-outcomes.md.
+"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Callable
+from typing import Any
+
+from upwell._core.process import attached, process, thread
+from upwell._core.recording import recall, record, site_of
+from upwell._native import Noise, Performer, Recorder
+from upwell._remote.interface import decode
+from upwell._worker.replay import outside
+from upwell.exceptions import OutcomeUnknownError
+
+
+def was_begun(site: int) -> bool:
+    """Takes the mark that `note_begun` left in an earlier attempt, so ask once for each use of the site."""
+    return recall(site_of("begun", site)) is not None
+
+
+def note_begun(site: int) -> None:
+    """A save must follow, ahead of the deed. That takes a cut along if the deed may show noise."""
+    Noise.take_for_draw()
+    record(site_of("begun", site), None)
+
+
+def doubt() -> None:
+    """It returns only if the job has no cut in reserve."""
+    Performer(attached().session).report_doubt()
+    outside.save(is_done=False)
+
+
+def turn_to_reserve() -> None:
+    """For a replay that has said something else than the log has. If noise may be why, a cut knows better."""
+    if Recorder.has_changes_ahead() and Noise.take_for_draw():
+        doubt()
+
+
+def name_of(address: Any) -> str:
+    return f"{address[0]}:{address[1]}" if isinstance(address, tuple) else str(address)
+
+
+def allow(what: str) -> None:
+    """Call it ahead of making `what` again. It should hold no secret, so no arguments and no query."""
+    if has_no_retries():
+        raise OutcomeUnknownError(
+            f"{what} was under way when a worker or its machine died, and it is unknown whether that took effect. "
+            "It is not made again, since no retries were asked for."
+        )
+    tell(what)
+
+
+class AcrossRestore:
+    """Swallows the error of a request whose connection a restore from a cut has reset, so that it can be made again."""
+
+    def __init__(self, change: str | None, can_repeat: bool) -> None:
+        self._change, self._can_repeat, self._restores = change, can_repeat, outside.restores
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> bool:
+        if is_repeated := isinstance(error, Exception) and self.is_to_repeat():
+            self.repeat()
+        return is_repeated
+
+    def is_to_repeat(self) -> bool:
+        return self._can_repeat and outside.restores != self._restores
+
+    def repeat(self) -> None:
+        self._restores = outside.restores
+        if self._change:
+            allow(self._change)
+
+
+def across_restores(request: Callable[[], Any], change: str | None, can_repeat: bool) -> Any:
+    while True:
+        with AcrossRestore(change, can_repeat):
+            return request()
+
+
+def tell(what: str) -> None:
+    text = f"was recovered after a failure, and {what} had been under way. "
+    text += "It is made again, so it may take effect twice."
+    if not process.is_script:
+        option = "max_task_retries" if process.actor else "max_retries"
+        text += f" With {option}=0 it raises OutcomeUnknownError instead."
+    warn(what, text)
+
+
+def warn(topic: str, trouble: str) -> None:
+    """The trouble follows the name of the task or the actor."""
+    if "UPWELL_REPLAY" in os.environ:
+        return
+    if process.actor:
+        subject, driver = process.actor.cls.__name__, thread.run.driver if thread.run else process.actor.driver
+    elif process.task:
+        subject, driver, _ = process.task
+    else:
+        return
+    subject = "The script" if process.is_script else subject
+    attached().session.warn_once(driver, f"repeated:{subject}:{topic}", f"{subject} {trouble}")
+
+
+def has_no_retries() -> bool:
+    """A call that has been answered must be replayed as it went."""
+    if not process.actor:
+        return process.task is not None and process.task[2] == 0
+    if not (run := thread.run) or run.kind != "call" or run.finished:
+        return False
+    actors: Any = decode(process.actor.settings.interface).options.get("max_task_retries")
+    return bool((actors if run.max_retries is None else run.max_retries) == 0)

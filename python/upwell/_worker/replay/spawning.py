@@ -1,0 +1,148 @@
+"""Makes a strand of each thread that an actor's own code starts. A plain actor takes no turns before the first."""
+
+from __future__ import annotations
+
+import functools
+import os
+import sys
+import threading
+import weakref
+from collections.abc import Callable
+from types import FrameType
+from typing import TYPE_CHECKING, Any
+
+from upwell._core.process import process
+from upwell._core.process import thread as current
+from upwell._worker.patching.import_hooks import when_imported
+from upwell._worker.patching.user_code import count_as_users, users_frames, users_request
+
+if TYPE_CHECKING:
+    from upwell._worker.concurrency.logical_threads import Strand
+    from upwell._worker.concurrency.turns import Turns
+
+
+class _Here(threading.local):
+    strand: Strand | None = None
+    is_collecting = False
+
+
+here = _Here()
+_strangers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+"""The threads that steps have started, and that take no turns."""
+
+
+def adopt_threads(cls: type, get_turns: Callable[[], Turns] | None) -> None:
+    """For the thread that takes the actor's orders. Without turns, its threads are only noted."""
+    count_as_users(cls)
+    start_for_real, main = threading.Thread.start, threading.get_ident()
+
+    def starter(frame: FrameType) -> Strand | None:
+        if (here.strand.is_pinned if here.strand else threading.get_ident() != main) or not users_request(frame):
+            return None
+        if get_turns is None or _is_in_own_loop():
+            return None
+        if here.strand is None and current.run:
+            get_turns().begin_step(current.run)
+        return here.strand
+
+    @functools.wraps(start_for_real)
+    def start(thread: Any) -> None:
+        if not (parent := starter(sys._getframe(1))) or thread.ident is not None:
+            if (here.strand or current.run) and not thread.name.startswith("upwell"):
+                _strangers.add(thread)
+            return start_for_real(thread)
+        strand = parent.child(_label_of(thread), is_pooled=is_executors(thread))
+        try:
+            run_as(strand, thread, thread.run)
+        finally:
+            parent.go_on()
+
+    def watch_executors(module: Any) -> None:
+        submit_for_real = module.ThreadPoolExecutor.submit
+
+        @functools.wraps(submit_for_real)
+        def submit(*args: Any, **kwargs: Any) -> Any:
+            if here.strand is None:
+                starter(sys._getframe(1))  # Its first future is made before its first thread.
+            return submit_for_real(*args, **kwargs)
+
+        module.ThreadPoolExecutor.submit = submit
+
+    process.begin_turns = starter
+    threading.Thread.start = start  # type: ignore[assignment, method-assign]
+    when_imported("concurrent.futures.thread", watch_executors)
+    os.register_at_fork(after_in_child=leave_turns)
+
+
+def refuse_strangers() -> None:
+    """For a checkpoint. It would not hold such a thread, and nothing would start that again."""
+    tops = sys._current_frames() if _strangers else {}
+    for thread in list(_strangers):
+        if thread.is_alive() and (frames := users_frames(tops.get(thread.ident or 0))):
+            raise RuntimeError(f"a thread that takes no turns is running its {frames[-1].f_code.co_name}")
+
+
+def _is_in_own_loop() -> bool:
+    """A loop that a step runs for itself takes no turns, so its threads are left to be branches of that step."""
+    return (
+        "asyncio" in sys.modules
+        and (loop := sys.modules["asyncio"]._get_running_loop())
+        and not hasattr(loop, "strand")
+    )
+
+
+def run_as(strand: Strand, thread: Any, run: Callable[[], None]) -> None:
+    """Starts a thread, which does `run` as this strand."""
+
+    def run_in_turns() -> None:
+        del thread.run
+        strand.begin_in_background()
+        try:
+            run()
+        finally:
+            strand.end()
+
+    strand.thread, thread.run = thread, run_in_turns
+    try:
+        threading.Thread.start.__wrapped__(thread)  # type: ignore[attr-defined]
+    except BaseException:
+        del strand.turns.strands[strand.name], thread.run
+        raise
+    thread._upwell_strand = strand
+
+
+def is_executors(thread: Any) -> bool:
+    return getattr(getattr(thread, "_target", None), "__module__", None) == "concurrent.futures.thread"
+
+
+def _label_of(thread: Any) -> str:
+    if is_executors(thread):
+        return "a thread of its executor"
+    function = getattr(thread, "function", None) or thread._target or type(thread)
+    return f"its thread {getattr(function, '__name__', thread.name)}"
+
+
+def without_turns(work: Callable[[], Any]) -> Any:
+    """To the other strands it is one wait of this one's, whatever it does."""
+    if not (strand := here.strand):
+        return work()
+
+    def work_as_no_strand() -> Any:
+        here.strand = None
+        try:
+            return work()
+        finally:
+            here.strand = strand
+
+    strand.reach()
+    try:
+        return strand.step_out(work_as_no_strand)
+    finally:
+        strand.go_on()
+
+
+def leave_turns() -> None:
+    if here.strand:
+        here.strand.trap.clear()
+        here.strand.turns.waiters.clear()
+        here.strand = None

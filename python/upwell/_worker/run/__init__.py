@@ -1,0 +1,1 @@
+"""Carries out a node's orders: runs tasks, constructors and calls."""

@@ -1,0 +1,439 @@
+"""The actor that a worker has become."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import gc
+import inspect
+import signal
+import threading
+import traceback
+import types
+from collections.abc import Callable, Iterable
+from typing import TYPE_CHECKING, Any
+
+from upwell._as_ray import has_own_recovery
+from upwell._core import ref_futures
+from upwell._core.process import process, thread
+from upwell._core.recording import excused, unrecorded
+from upwell._core.serialization import forwarded
+from upwell._native import CoveredChanges, Noise, Performer, Recorder, Restore, Run
+from upwell._remote.extras import is_async
+from upwell._remote.interface import ActorSettings, decode, description_of, method_of
+from upwell._worker.checkpoint.image.marks import Marks, Midway
+from upwell._worker.checkpoint.pickle import actor_state
+from upwell._worker.effects import gpus, randomness
+from upwell._worker.effects.call_inputs import CallInputs
+from upwell._worker.effects.files import maps
+from upwell._worker.effects.processes import leftovers
+from upwell._worker.replay import finalizers, made, queues, unwinding
+from upwell._worker.replay.spawning import adopt_threads, refuse_strangers
+from upwell._worker.run import identities
+from upwell._worker.run.exits import has_users_handler
+from upwell._worker.run.task_context import complete
+from upwell.exceptions import ActorUnavailableError
+
+if TYPE_CHECKING:
+    from upwell._core.likeness import Likeness
+    from upwell._native import Incoming, Outgoing, PastTurns
+    from upwell._worker.checkpoint.pickle.actor_state import Checkpointer
+    from upwell._worker.checkpoint.pickle.replies import Watch
+    from upwell._worker.concurrency.calls import Overlap, Stage
+    from upwell._worker.run.background import Background
+    from upwell._worker.run.library import Loaded
+
+_HOOKS = "shutdown hooks"
+"""What the engine calls once an actor's last handle has gone."""
+_HINTS = "__upwell_save__", "__upwell_stateless__"
+"""A class that has one of these has been written to be pickled."""
+_IMAGE_BYTES = 8 << 20
+"""About the least that one takes."""
+_COSTLY_BYTES = 64 << 20
+
+
+class HostedActor:
+    settings: ActorSettings
+    _instance: Any = None
+    _why_no_pickle: Exception | None = None
+    _why_no_image: str | None = None
+    """For one that has turned to pickles, on opening a GPU that it had not reserved."""
+    marked_run: Run | None = None
+    """The last call that has asked for savepoints."""
+    has_unsaved_noise = False
+    """Its calls overlap, so the checkpoint goes with the next reply that is alone."""
+    is_replying = has_begun_hooks = _has_named_cost = False
+
+    def __init__(
+        self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
+    ) -> None:
+        assert order.actor_id is not None
+        # Every call reads these seven, and Python finds an instance's attribute much sooner than its class's default.
+        self.overlap: Overlap | None = None
+        """Runs its calls, if they may overlap."""
+        self.background: Background | None = None
+        """Has its strands take turns, once it has more than one."""
+        self.watch: Watch | None = None
+        """Says whether a call needs a checkpoint with its reply."""
+        self.is_exiting = False
+        self.has_finalizers = False
+        """One has made a call while the collector ran."""
+        self._held_calls = finalizers.HeldCalls()
+        self.uses_gpu = gpus.is_in_use()
+        self._must_report_restart = self._has_paused_collector = False
+        self.midway: Midway | None = None
+        """The rest of the call in which its savepoint was taken, until that is run."""
+        self.id = order.actor_id
+        self.cls = loaded.target
+        self.asks_who_it_is = identities.asks_for_any(self.cls)
+        self.resources = order.resources
+        self.recovered = isinstance(order, Restore) or order.replaying or order.finished
+        self.driver = order.driver
+        self.checkpointer = checkpointer
+        self._loaded = loaded
+        self._stage = stage
+        self._past = past
+        queues.uninstall()
+        self.inputs = CallInputs(self.cls.__name__, self.save_for_reply)
+        self.marks = Marks(self._pickle)
+        self._cleaning = threading.Lock()
+
+    def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
+        self.settle_in(settings)
+        excused(self.checkpointer.begin)(uses_pickles=self.uses_pickles() and not settings.keeps_no_history)
+        if settings.deterministic:
+            # Its replies are shown before anything of its own is saved, so it draws on its program's entropy.
+            randomness.seed(self._loaded.attachment.program.job.encode() + self.id)
+        else:
+            randomness.seed_actor()
+        cls = self.cls
+        if self.overlap is None:
+            self._instance = cls(*args, **kwargs)
+        elif is_async(cls.__init__):
+            self._instance = cls.__new__(cls)
+            self.overlap.run_alone(thread.run, lambda: self._instance.__init__(*args, **kwargs))
+        else:
+            self._instance = self.overlap.run_alone(thread.run, lambda: cls(*args, **kwargs))
+        self.settings = settings._replace(description=self.describe())
+        if self.recovered and settings.keeps_no_history and has_own_recovery(cls):
+            # RLlib gives a runner its weights back only once a call has failed, and none may have been in flight.
+            self._must_report_restart = not decode(settings.interface).options.get("max_task_retries")
+
+    @excused
+    def settle_in(self, settings: ActorSettings) -> None:
+        self.settings = settings
+        if not settings.keeps_no_history:
+            adopt_threads(self.cls, None if settings.deterministic else lambda: self.get_background().turns)
+        if concurrency := settings.concurrency:
+            from upwell._worker.concurrency import loops, threads  # No other worker needs asyncio.
+
+            kind = loops.Loops if concurrency.is_async else threads.Threads
+            self.overlap = kind(self._loaded.attachment.session, self._stage, concurrency, self.get_background().turns)
+
+    def has_begun_before(self, step: bytes) -> bool:
+        """Then its threads may have acted on that call, so it is replayed even if it has been cancelled."""
+        if self.background:
+            return step in self.background.turns.script.parts
+        return any(step in piece for order in self._past for piece in order.pieces)
+
+    @excused
+    def get_background(self) -> Background:
+        if self.background is None:
+            from upwell._worker.run.background import Background
+
+            session, is_recorded = self._loaded.attachment.session, not self.settings.keeps_no_history
+            self.background = Background(session, self.driver, self.cls.__name__, self._past, is_recorded=is_recorded)
+            self._past.clear()
+            has_only_loops = bool(self.settings.concurrency and self.settings.concurrency.is_async)
+            self._stage.snapshots.cuts.begin(is_precaution=has_only_loops)
+        return self.background
+
+    def begin_exit(self) -> None:
+        """From now on the actor ends, even if its method catches the exception."""
+        self.is_exiting = True
+        if self.overlap:
+            self.overlap.leave(thread.run.id if thread.run else None)
+
+    def is_ended_by_exit(self) -> bool:
+        """Whether a `SystemExit` is the actor's own wish. From a signal's handler it may be the machine going down."""
+        warnings = signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
+        if any(map(has_users_handler, warnings)):
+            return False
+        return hasattr(self, "settings") and not self.settings.restarts_after_exit
+
+    def clean_up(self) -> None:
+        """For an actor that ends in good order. One whose last handle has gone has run its hooks as a call."""
+        self._cleaning.acquire()  # For good: any other thread that comes here waits for the process to end.
+        if self.background and not self.overlap:
+            self.background.end_order()  # The hook may wait for its threads.
+        if not self.has_begun_hooks:
+            self.overlap.run_alone(None, self._run_hooks) if self.overlap else self._run_hooks()
+        atexit._run_exitfuncs()
+        CoveredChanges.await_appends()
+
+    def _run_hooks(self) -> Any:
+        """Returns a coroutine if the actor is async."""
+
+        async def run_hooks() -> None:
+            try:
+                returned = getattr(self._instance, "__ray_shutdown__", lambda: None)()
+                if is_on_loop and inspect.iscoroutine(returned):
+                    await returned
+            except Exception:
+                traceback.print_exc()
+            with contextlib.suppress(Exception):  # Frames and cycles may still refer to the instance.
+                self._instance.__del__()
+
+        self.has_begun_hooks = True
+        is_on_loop = self.overlap and self.settings.concurrency and self.settings.concurrency.is_async
+        return run_hooks() if is_on_loop else complete(run_hooks())
+
+    def method(self, name: str) -> Callable[..., Any]:
+        if self._has_paused_collector:
+            self._resume_collector()
+        if name == _HOOKS:
+            return self._run_hooks
+        if self._must_report_restart and name != "__ray_terminate__":
+            self._must_report_restart = False
+            raise ActorUnavailableError(f"The actor {self.cls.__name__} has started again from its constructor.")
+        return method_of(self._instance, self.cls, name)  # type: ignore[no-any-return]
+
+    def is_being_rebuilt(self) -> bool:
+        """By its constructor or from a pickle, after a failure."""
+        return self.recovered and self._instance is None
+
+    def _resume_collector(self) -> None:
+        self._has_paused_collector = False
+        gc.enable()
+
+    def keeps_no_history(self) -> bool:
+        return hasattr(self, "settings") and self.settings.keeps_no_history
+
+    def describe(self) -> str | None:
+        return description_of(self._instance)
+
+    def note_functions(self, arguments: Iterable[Any]) -> None:
+        self.checkpointer.note_functions(arguments)
+
+    def likenesses(self) -> dict[str, Likeness]:
+        """Of the plain data in the instance and in its class."""
+        from upwell._core.likeness import likenesses  # Only a drill needs it.
+
+        shared = types.SimpleNamespace(**{name: it for name, it in vars(self.cls).items() if not name.startswith("__")})
+        return likenesses("self", self._instance, set()) | likenesses(self.cls.__name__, shared, set())
+
+    def uses_pickles(self) -> bool:
+        """An image is whole by construction. A pickle may not be, so it is only for those who ask, and for a GPU."""
+        if self._stage.snapshots.obstacle():
+            return True
+        return self._asks_for_pickles() or (bool(self._why_no_image) and self.settings.checkpoint != "snapshot")
+
+    def may_have_cuts(self) -> bool:
+        """One that has been written to be pickled expects its hooks to bring it back."""
+        if not hasattr(self, "settings") or self.settings.keeps_no_history or self.settings.deterministic:
+            return False
+        return not (self._asks_for_pickles() or self.uses_gpu)
+
+    def _asks_for_pickles(self) -> bool:
+        has_hint = self.settings.checkpoint != "snapshot" and any(hasattr(self.cls, it) for it in _HINTS)
+        return has_hint or self.settings.checkpoint in ("pickle", "every_call")
+
+    def has_images_with_replies(self) -> bool:
+        return self.background is None and not self.settings.keeps_no_history and not self.uses_pickles()
+
+    def warn_of_no_image(self, reason: Exception | str) -> None:
+        if self.uses_pickles() or self.settings.checkpoint == "snapshot":
+            return self.warn_of_no_pickle(f"can have no snapshot either ({reason})", "snapshot")
+        self.warn(
+            "snapshot",
+            f"can have no snapshot ({reason}), so all its calls are kept, and may be run again to recover it. If its "
+            'objects are all of its state, give it checkpoint="pickle".',
+        )
+
+    def look_for_gpu(self) -> None:
+        """One that it has not reserved."""
+        if not self.uses_gpu and gpus.is_in_use():
+            self.uses_gpu, self._why_no_image = True, "it uses a GPU"
+            if self.settings.checkpoint == "snapshot":
+                self.warn_of_no_image(self._why_no_image)
+
+    def is_due_for_gpu(self, run: Run) -> bool:
+        """A GPU adds in no fixed order, so no call is left to a replay, unless the user has chosen that."""
+        if self.settings.checkpoint != "auto" or run.deterministic or not self.inputs.is_saveable:
+            return False
+        if (size := self.inputs.state_bytes) > _COSTLY_BYTES and not self._has_named_cost:
+            self._has_named_cost = True
+            self.warn(
+                "gpu-cost",
+                f"uses a GPU, so its {size >> 20} MB of state are saved with every reply. If its calls change nothing "
+                'on the GPU, or their last bits do not matter, give it checkpoint="pickle".',
+            )
+        return True
+
+    def is_due_for_noise(self, run: Run) -> bool:
+        return not run.deterministic and not self.settings.keeps_no_history and self.inputs.is_saveable
+
+    def needs_saving_for_finalizers(self) -> bool:
+        """The collector would run at other moments in a replay, so no finished call must be replayed."""
+        if Noise.take_collectors_calls() and not self.has_finalizers:
+            self.has_finalizers = True
+            finalizers.note_call()
+        return self.has_finalizers
+
+    def begin_recovered_call(self, run: Run) -> None:
+        self.has_finalizers |= self._held_calls.begin_call(run, may_hold=self.background is None)
+        unwinding.begin(Performer(self._loaded.attachment.session), run)
+
+    def is_due_at_birth(self, run: Run) -> bool:
+        """Whether its constructor's reply needs a checkpoint."""
+        if not self.uses_pickles():
+            self.inputs.note_size(_IMAGE_BYTES)
+            self.watch = None if self.overlap else self.checkpointer.watch(self._instance)
+        # A declared constructor can be run again, so a program that makes many actors waits for no copies.
+        return self.uses_pickles() and not run.deterministic
+
+    def save_for_reply(self) -> Outgoing | None:
+        """For a call that could not be replayed. An image has been kept by the time that this returns."""
+        run = thread.run
+        if self.uses_pickles() or self.settings.keeps_no_history or self.has_begun_hooks:
+            return self.save()
+        if run is None or run.deterministic:
+            return None
+        if self.background is None:
+            self.is_replying = True
+            if self.has_finalizers and gc.isenabled():  # A call between this image and the next would be made again.
+                self._has_paused_collector = True
+                gc.disable()
+            try:
+                if self._stage.snapshots.with_reply(run):
+                    if self._stage.snapshots.locked_files.files:
+                        Recorder.save()  # The next call may write to them before any output has taken the image along.
+                    return None
+            finally:
+                self.is_replying = False
+            if self._has_paused_collector:
+                self._resume_collector()
+        return None
+
+    def save_in_call(self) -> tuple[Outgoing | None] | None:
+        """Returns the checkpoint for the call's results, if it could be saved. An image needs none."""
+        if self.uses_pickles():
+            return (pickled,) if (pickled := self.save()) else None
+        run = thread.run
+        return (None,) if run and self.has_images_with_replies() and self._stage.snapshots.with_reply(run) else None
+
+    @excused
+    def save(self) -> Outgoing | None:
+        if self.settings.keeps_no_history or self.has_begun_hooks:
+            self.inputs.is_saveable = False
+            return None
+        if self.overlap and not self.overlap.await_lull():
+            return None
+        try:
+            checkpoint = self._pickle(None)
+        except Exception as error:
+            is_excused = self.background and self.background.excuses(error)
+            if self.inputs.is_saveable and not is_excused:
+                self._why_no_pickle = error.with_traceback(None)
+                obstacle = self._stage.snapshots.obstacle()
+                obstacle = obstacle or (self._why_no_image and f"can have no snapshot either ({self._why_no_image})")
+                # No snapshot goes with a reply, or records what native code reads.
+                if obstacle or self.settings.checkpoint == "every_call" or actor_state.blames_native_code(error):
+                    self.warn_of_no_pickle(obstacle)
+            self.inputs.is_saveable, self.watch = False, None
+            return None
+        self.start_afresh()
+        leftovers.pass_checkpoint()
+        Noise.forget_images()
+        self.inputs.note_checkpoint(checkpoint)
+        self.inputs.is_saveable = True
+        self._watch_replies()
+        return checkpoint
+
+    def start_afresh(self) -> None:
+        """A checkpoint is being taken."""
+        self.has_unsaved_noise = False
+        if self.background:
+            self.background.start_afresh()
+        if self.overlap:
+            self.overlap.start_afresh()
+
+    def warn_of_no_pickle(self, why_no_snapshot: str | None, topic: str = "checkpoint") -> None:
+        if self._why_no_pickle or self.settings.checkpoint == "snapshot":
+            error = self._why_no_pickle or RuntimeError('it has checkpoint="snapshot"')
+            self.warn(topic, actor_state.explain(error, why_no_snapshot))
+
+    def _pickle(self, midway: Midway | None) -> Outgoing:
+        if not hasattr(self.cls, "__upwell_restore__"):
+            refuse_strangers()
+        if midway and self.background:
+            raise RuntimeError("it has threads, or calls that overlap")
+        rest = self.background and self.background.at_rest(self._instance)
+        maps.overlapping.end_views()
+        state = actor_state.state_of(self._instance)
+        saved = self.checkpointer.save((_Settings(self.settings), state, rest, midway, self.has_finalizers))
+        with unrecorded():
+            made.sync(made.unsynced())
+        return saved
+
+    def pass_mark(self, frame: types.FrameType) -> None:
+        self.marked_run = thread.run
+        if self._instance is not None and not self.settings.keeps_no_history and self.uses_pickles():
+            self.marks.pass_by(frame, self._instance)
+
+    def go_on(self, method: str) -> Any:
+        """Runs the rest of the call that it was restored in the middle of."""
+        midway, self.midway = self.midway, None
+        assert midway is not None
+        return midway.run(self._instance, method)
+
+    def note_restored(self, past: list[Any]) -> None:
+        """This process has come back from an image."""
+        self.recovered = True
+        if self.background is None and not self.has_finalizers:
+            self._held_calls.note_restored()
+        self.background.turns.come_back(past) if self.background else self._past.extend(past)
+
+    def _watch_replies(self) -> None:
+        self.watch = self.checkpointer.watch(self._instance)
+        if self.watch and self.overlap:
+            for path in self.watch.large_maps:
+                self.warn("maps", actor_state.explain_map(path))
+            self.watch = None
+
+    def warn(self, topic: str, trouble: str) -> None:
+        name = self.cls.__name__
+        self._loaded.attachment.session.warn_once(self.driver, f"{topic}:{name}", f"The actor {name} {trouble}")
+
+    def restore(self, checkpoint: Incoming) -> None:
+        self.inputs.note_checkpoint(forwarded(checkpoint))
+        with ref_futures.resuming():
+            _, state, rest, self.midway, self.has_finalizers = self.checkpointer.load(checkpoint)
+        self._instance = actor_state.revive(self.cls, state)
+        if rest:
+            self.get_background().restore(rest)
+        self.inputs.note_size(0 if self.uses_pickles() else _IMAGE_BYTES)
+        self._watch_replies()
+        for path in actor_state.overwritten:
+            self.warn("maps", actor_state.explain_overwritten_map(path))
+        for path in actor_state.replaced:
+            self.warn("disks", f"has been recovered where {path}, which it maps, is another file. Use a shared folder.")
+        for path in actor_state.renamed:
+            self.warn("segments", f"has been recovered where {path} is taken. Its shared memory has another name now.")
+        for path in actor_state.shortened:
+            self.warn("files", f"has been recovered where {path} lacks what it had written. Use a shared folder.")
+
+
+class _Settings:
+    """Takes effect as it is unpickled, since the state that follows it in a checkpoint may refer to an event loop."""
+
+    def __init__(self, settings: ActorSettings) -> None:
+        self._settings = settings
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _settle_in, (self._settings,)
+
+
+def _settle_in(settings: ActorSettings) -> None:
+    assert process.actor is not None
+    process.actor.settle_in(settings)

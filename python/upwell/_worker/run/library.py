@@ -1,0 +1,132 @@
+"""The functions and classes that a worker has unpickled."""
+
+from __future__ import annotations
+
+import contextlib
+import gc
+import hashlib
+import signal
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from upwell._core.code import Parcel
+from upwell._core.errors import exception_of, is_error
+from upwell._core.process import Attachment, process
+from upwell._core.serialization import Pickler, forwarded
+from upwell._native import Performer, digest
+from upwell._worker.run.captures import Captures
+from upwell._worker.run.surroundings import Outdated, Surroundings
+
+if TYPE_CHECKING:
+    from upwell._native import Incoming, ObjectRef, Run, Session
+
+_CACHE_LIMIT = 256
+_TWINS_BYTES, _MIN_TWINS = 2 << 20, 2
+"""*Twins* were defined apart, and pickle alike. So many bytes of their pickles are kept, or else so many of them."""
+
+
+class Loaded(NamedTuple):
+    code: tuple[Any, list[Any]]
+    attachment: Attachment
+    path: list[str]
+    captures: Captures | None
+    likeness: bytes
+    """The same for twins."""
+
+    @property
+    def target(self) -> Any:
+        return self.code[0]
+
+    @property
+    def definitions(self) -> list[Any]:
+        return self.code[1]
+
+
+class Library:
+    def __init__(self, session: Session, surroundings: Surroundings) -> None:
+        self._session = session
+        self._by_id: dict[bytes, Loaded] = {}
+        # Every process that submits a function puts its own copy.
+        self._by_content: dict[bytes, Loaded] = {}
+        self._surroundings = surroundings
+        self.holds: dict[Captures, ObjectRef[Any]] = {}
+        """A value on the lease for each code whose refs are in use outside it."""
+        self._is_sweep_due = False
+
+    def for_run(self, run: Run) -> Loaded:
+        loaded = self._by_id.get(run.code_id)
+        if loaded is None:
+            loaded = self.load(run.code())
+            _remember(self._by_id, run.code_id, loaded)
+        if loaded.attachment.program.token != self._surroundings.token:
+            self._enter(loaded.attachment, loaded.path)
+        return loaded
+
+    def load(self, payload: Incoming) -> Loaded:
+        if is_error(payload):
+            raise exception_of(payload)
+        content = digest(forwarded(payload))
+        loaded = self._by_content.get(content)
+        if loaded is None:
+            parcel = Parcel.of(payload)
+            attachment = Attachment(self._session, parcel.program)
+            self._enter(attachment, parcel.path)
+            likeness = self._make_room(parcel)
+            code = parcel.unpack()
+            has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
+            captures = Captures(code) if has_refs else None
+            loaded = Loaded(code, attachment, parcel.path, captures, likeness)
+            _remember(self._by_content, content, loaded)
+        else:
+            self._enter(loaded.attachment, loaded.path)
+        return loaded
+
+    def _make_room(self, parcel: Parcel) -> bytes:
+        """A function that is defined again and again must not fill this process with copies of what it captures."""
+        _, stream, buffers = parcel.contents
+        hashed, size = hashlib.sha256(), 0
+        for piece in stream, *buffers:
+            hashed.update(piece)
+            size += len(piece)
+        likeness = hashed.digest()
+        twins = [loaded for loaded in list(self._by_content.values()) if loaded.likeness == likeness]
+        dropped = set(map(id, twins[: 1 - max(_MIN_TWINS, _TWINS_BYTES // size)]))
+        for cache in self._by_id, self._by_content:
+            for key, loaded in list(cache.items()):
+                if id(loaded) in dropped:
+                    cache.pop(key, None)
+        return likeness
+
+    def hold_leaked(self, captures: Captures) -> None:
+        """Call before a task of that code finishes, since nothing else may hold its refs afterwards."""
+        if captures not in self.holds and captures.are_leaked():
+            self.holds[captures] = self._session.put_code(Pickler().payload(captures.refs()))
+            self._is_sweep_due = True
+
+    def release_unleaked(self) -> None:
+        """Call between tasks. What seemed to be a leak may have been a task's result, or its garbage."""
+        is_sweep_due, self._is_sweep_due = self._is_sweep_due, False
+        for generation in (1, 2, None):
+            self.holds = {captures: hold for captures, hold in self.holds.items() if captures.are_leaked()}
+            if not (self.holds and is_sweep_due and generation):
+                return
+            gc.collect(generation)
+
+    def _enter(self, attachment: Attachment, path: list[str]) -> None:
+        try:
+            self._surroundings.enter(attachment, path)
+        except Outdated:
+            Performer(self._session).report_outdated()
+            while True:  # Until the node kills this process.
+                with contextlib.suppress(KeyboardInterrupt):
+                    signal.pause()
+        process.attachment = attachment
+
+
+ENTERING = Library._enter.__code__
+"""What no cancellation may cut short."""
+
+
+def _remember(cache: dict[bytes, Loaded], key: bytes, loaded: Loaded) -> None:
+    cache[key] = loaded
+    for oldest in list(cache)[:-_CACHE_LIMIT]:
+        cache.pop(oldest, None)

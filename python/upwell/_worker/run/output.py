@@ -1,0 +1,91 @@
+"""Sends what user code prints to its driver, in whole lines."""
+
+from __future__ import annotations
+
+import io
+import os
+import sys
+import threading
+from typing import TYPE_CHECKING, Any, Literal
+
+from upwell._core.process import process, thread
+from upwell._worker.replay.spawning import here
+
+if TYPE_CHECKING:
+    from upwell._native import Session
+
+_Stream = Literal["stdout", "stderr"]
+
+_LINE_LIMIT_BYTES = 64 << 10
+
+
+class Output:
+    """Takes over `sys.stdout` and `sys.stderr`.
+
+    What is written to their descriptors is read by the node, and reaches the driver that way.
+    """
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self.driver = ""
+        """Who hears from threads that have no step."""
+        self.owner = ""
+        """The actor's class, if there is one."""
+        self.unfinished: dict[tuple[int, _Stream], bytes] = {}
+        """Each thread's partial line."""
+        sys.stdout, sys.stderr = (
+            io.TextIOWrapper(_Sink(self, stream, descriptor), "utf-8", "backslashreplace", write_through=True)
+            for stream, descriptor in (("stdout", 1), ("stderr", 2))
+        )
+
+    def write(self, stream: _Stream, data: bytes) -> None:
+        strand = here.strand
+        if thread.run.finished if thread.run else strand and strand.part.turns:  # It was printed the first time.
+            return
+        key = threading.get_ident(), stream
+        data = self.unfinished.pop(key, b"") + data
+        end = data.rfind(b"\n") + 1
+        if len(data) > _LINE_LIMIT_BYTES or data.find(b"\r", end) >= 0:  # A progress bar is whole as it is.
+            end = len(data)
+        if end < len(data):
+            self.unfinished[key] = data[end:]
+        if end:
+            self._send(stream, data[:end])
+
+    def finish_lines(self) -> None:
+        for stream in ("stdout", "stderr"):
+            if rest := self.unfinished.pop((threading.get_ident(), stream), None):
+                self._send(stream, rest)
+
+    def _send(self, stream: _Stream, data: bytes) -> None:
+        driver = thread.run.driver if thread.run else self.driver
+        source = f"{self.owner or thread.label or 'worker'} pid={os.getpid()}"
+        self._session.notify(driver, stream, source, data.decode(errors="replace"))
+
+
+class _Sink(io.RawIOBase):
+    def __init__(self, output: Output, stream: Any, descriptor: int) -> None:
+        self.name = f"<{stream}>"
+        self._output = output
+        self._stream = stream
+        self._descriptor = descriptor
+        self._pid = os.getpid()
+        process.snapshot_hooks.append(self)
+
+    def before_snapshot(self) -> list[int]:
+        return []
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        self._pid = os.getpid()
+
+    def write(self, data: Any) -> int:
+        if os.getpid() != self._pid:  # User code has forked, and the child has no session.
+            return os.write(self._descriptor, data)
+        self._output.write(self._stream, bytes(data))
+        return len(data)
+
+    def writable(self) -> bool:
+        return True
+
+    def fileno(self) -> int:
+        return self._descriptor

@@ -1,0 +1,346 @@
+"""A worker: it carries out its node's orders until the node hangs up."""
+
+from __future__ import annotations
+
+import collections
+import os
+import pickle
+import sys
+import traceback
+from typing import TYPE_CHECKING, Any, NoReturn
+
+from upwell import _drill
+from upwell._core import errors
+from upwell._core.process import process, thread
+from upwell._core.recording import Excuse, told
+from upwell._core.submission import unpack
+from upwell._native import (
+    Checkpoint,
+    Leftovers,
+    Noise,
+    ObjectRef,
+    PastTurns,
+    Performer,
+    Races,
+    Recorder,
+    Restore,
+    Run,
+    Session,
+    SessionLost,
+    adopt,
+)
+from upwell._remote.interface import ActorExit
+from upwell._worker.checkpoint.image import restoring
+from upwell._worker.checkpoint.image.imaging import Snapshotter
+from upwell._worker.checkpoint.pickle import actor_state
+from upwell._worker.checkpoint.policy import CheckpointPolicy
+from upwell._worker.effects import gpus, nondeterminism, randomness
+from upwell._worker.effects.files import maps
+from upwell._worker.effects.processes import leftovers
+from upwell._worker.replay import appends, owned, queues, races, unwinding
+from upwell._worker.run import failures, interruptions, lineage
+from upwell._worker.run.actors import HostedActor
+from upwell._worker.run.library import Library
+from upwell._worker.run.output import Output
+from upwell._worker.run.results import FAILED, results_of
+from upwell._worker.run.surroundings import Surroundings
+from upwell._worker.run.task_context import Performance, complete
+
+if TYPE_CHECKING:
+    from upwell._drill.probe import Probe
+    from upwell._native import Failure, Incoming, Outgoing
+    from upwell._worker.run.task_context import Outcome
+
+
+_take_noise, _take_races, _set_excuse = Noise.take_at_reply, Races.take, Noise.set_excuse
+
+
+class Worker:
+    def __init__(self, socket: str, surroundings: Surroundings) -> None:
+        process.is_worker = True
+        self._session = Session.worker(socket, surroundings.origin.key)
+        self._origin = surroundings.origin
+        self._library = Library(self._session, surroundings)
+        self._output = Output(self._session)
+        self._performer = Performer(self._session)
+        self._is_new = True
+        self._past_turns: list[PastTurns] = []
+        self._limited_calls: collections.Counter[int] = collections.Counter()
+        """How often each function that has `max_calls` has been run here."""
+        self._orders: Session | Probe = self._session
+        """Gives the orders, and takes their answers."""
+        self._probe: Probe | None = None
+        if drill := os.environ.pop(_drill.VARIABLE, None):
+            from upwell._drill import probe
+
+            self._orders = self._probe = probe.Probe(self._session, drill)
+        self.snapshots = Snapshotter(self._session)
+        if self._probe:
+            self._probe.cuts = self.snapshots.cuts
+        self.policy = CheckpointPolicy(self.snapshots, self._probe)
+        interruptions.listen(self._performer)
+
+    def serve(self) -> NoReturn:
+        """Runs every task on the main thread. Anything that escapes an order ends the whole process."""
+        while True:
+            try:
+                self._obey()
+            except BaseException as error:
+                if not isinstance(error, KeyboardInterrupt) or process.actor:
+                    self.die_of(error)
+                # A cancellation has come just before a task's own code, or just after.
+                thread.run = thread.attachment = thread.classes_named = None
+                unwinding.end()
+                self.snapshots.cuts.end_task()
+                randomness.end_task()
+                queues.end_task()
+                owned.end_task()
+                self._performer.withdraw()
+
+    def _obey(self) -> NoReturn:
+        while True:
+            order = self._orders.next_order()
+            actor = process.actor
+            if type(order) is Run:
+                if actor is None:
+                    if self._is_new:
+                        self._run_first(order)
+                    else:
+                        self._run(order)
+                    if self._library.holds:
+                        self._library.release_unleaked()
+                else:
+                    if actor.uses_gpu:
+                        gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
+                    if actor.overlap is not None:
+                        actor.overlap.start(order, actor.method)
+                    elif self._performer.is_cancelled(order.id) and not actor.has_begun_before(order.id):
+                        self._performer.withdraw()
+                    else:
+                        if actor.background is not None:
+                            actor.background.begin_call(order)
+                        self._run(order)
+            elif type(order) is Restore:
+                self._restore(order)
+            elif type(order) is PastTurns:
+                self._past_turns.append(order)
+            elif type(order) is Checkpoint:
+                assert actor is not None
+                self._checkpoint(actor, order)
+            elif order is None:
+                assert actor is not None and actor.overlap is not None
+                actor.overlap.release_reply(actor.save)
+            else:
+                self._clean_up()
+                os._exit(0)
+            if process.actor is not None and process.actor.background is not None:
+                process.actor.background.end_order()
+            del order  # It may be keeping shared memory on loan.
+
+    def _checkpoint(self, actor: HostedActor, order: Checkpoint) -> None:
+        actor.look_for_gpu()
+        state = actor.save() if actor.uses_pickles() and self.snapshots.is_time_to_try_pickle() else None
+        if state is not None:
+            self.snapshots.stand_down()
+        elif self.snapshots.between_calls(order):
+            return  # This process has been restored, and it was another that had the order.
+        elif order.is_tied and actor.uses_pickles():  # Its image would not fit where it is going.
+            state = actor.save()
+        self._session.checkpoint(state)
+
+    def die_of(self, error: BaseException) -> NoReturn:
+        if isinstance(error, ActorExit):
+            self._clean_up()
+            self._session.exit(ActorExit.REASON)
+        if isinstance(error, SystemExit) and process.actor and process.actor.is_ended_by_exit():
+            if not process.actor.overlap:  # Otherwise its other calls are still running.
+                self._clean_up()
+            self._session.exit(f"it ended itself, by sys.exit({error.code!r})")
+        if not isinstance(error, SessionLost | SystemExit):
+            traceback.print_exception(error, file=sys.__stderr__)
+            os._exit(1)
+        os._exit(0)
+
+    def _clean_up(self) -> None:
+        if process.actor:
+            process.actor.clean_up()
+        Leftovers.release_set_apart()
+        self._output.finish_lines()
+
+    def finish_lines(self) -> None:
+        """For a concurrent actor's threads, as is the next."""
+        self._output.finish_lines()
+
+    def finish_call(self, outcome: Outcome, checkpoint: Outgoing | None = None) -> None:
+        self._output.finish_lines()
+        self._orders.finish(outcome[0], checkpoint, outcome[1])
+
+    def _run_first(self, run: Run) -> None:
+        """No later task is made dormant, nor is an actor."""
+        self._is_new = False
+        if run.kind != "task":
+            Recorder.note_unrecorded()
+        try:
+            self._run(run)
+        finally:
+            Recorder.note_unrecorded()
+
+    def _run(self, run: Run) -> None:
+        label, returns, args, needed = run.open()
+        thread.run, thread.label = run, label
+        kind, digest_of, checkpoint, captures = run.kind, None, None, None
+        if run.gpus:
+            gpus.use(run.gpus)
+        results: list[Outgoing | Failure]
+        try:
+            failed = None
+            if needed or type(args) is not bytes:
+                failed = next(filter(errors.is_error, [args, *needed]), None)
+            if kind == "constructor":
+                self._construct(run, args, needed, failed)
+                results = []
+            elif failed is not None:
+                results, digest_of = [errors.inherited(label, failed)] * returns, FAILED
+            else:
+                if kind == "task":
+                    if run.is_rerun:
+                        lineage.require_base(self._session, run)
+                    loaded = self._library.for_run(run)
+                    function = thread.function = loaded.target
+                    thread.attachment, captures = loaded.attachment, loaded.captures
+                    self._output.driver = driver = run.driver
+                    process.task = label, driver, run.max_retries
+                    self.snapshots.cuts.task = run
+                    _take_races()
+                    if run.replaying:
+                        if races.waiters:
+                            races.note_waiters()
+                        unwinding.begin(self._performer, run)
+                else:
+                    assert process.actor is not None
+                    function = process.actor.method(label)
+                    if maps.paths:
+                        maps.begin_call()
+                    if process.actor.recovered:
+                        process.actor.begin_recovered_call(run)
+                    if appends.has_threads:
+                        appends.note_step()
+                    if process.actor.midway is not None:
+                        function, args = process.actor.go_on, pickle.dumps((label,))
+                if "torch" in sys.modules:
+                    randomness.begin_step()
+                _set_excuse(Excuse.NONE)
+                if run.manner is None:
+                    positional, keywords = unpack(args, needed)
+                    returned = function(*positional, **keywords)
+                    results = results_of(label, returns, returned)
+                    del returned
+                    digest_of = nondeterminism.stand_in_for(run, results) if kind != "task" else None
+                else:
+                    performance = Performance(self._session, run, (label, returns, args, needed))
+                    self._count_call(function, performance.manner.max_calls)
+                    if process.actor:
+                        performance.save_actor = process.actor.save_in_call
+                    results, digest_of = complete(performance.perform(lambda: function))
+                    checkpoint = performance.checkpoint
+        except SystemExit:
+            self._output.finish_lines()
+            raise
+        except BaseException as error:
+            if kind == "constructor":
+                self._output.finish_lines()
+                self._session.exit(failures.cause_of_death(self._session, run, error))
+            if isinstance(error, KeyboardInterrupt) and self._performer.is_cancelled():
+                results = [errors.cancellation_of(label, error)] * returns
+            else:
+                results = [failures.payload_of(self._session, run, label, error)] * returns
+            digest_of = FAILED
+        finally:
+            _set_excuse(Excuse.ALL)
+
+        if unwinding.halts:
+            unwinding.end()
+        actor = process.actor
+        maps.end_call()
+        if actor is not None:
+            if actor.background is not None:
+                actor.background.end_call()
+            if actor.is_exiting:
+                raise ActorExit
+            checkpoint = self.policy.with_reply(actor, run, checkpoint)
+        else:
+            self.snapshots.cuts.end_task()
+            randomness.end_task()
+            _take_noise()
+            queues.end_task()
+            owned.end_task()
+            if leftovers.has_started:
+                leftovers.end_task()
+            if self.snapshots.is_in_use:
+                self.snapshots.end_task(run)
+            told.clear()
+            if captures is not None:
+                function = thread.function = None
+                self._library.hold_leaked(captures)
+        if self._output.unfinished:
+            self._output.finish_lines()
+        thread.run = thread.attachment = thread.classes_named = None
+        self._orders.finish(results, checkpoint, digest_of)
+        if actor is not None and self.snapshots.cuts.ident:
+            self._await_reply(actor)
+
+    def _await_reply(self, actor: HostedActor) -> None:
+        """Or else a crash in the next call would be counted against this one."""
+        if actor.background:
+            actor.background.end_order()
+        self.snapshots.cuts.gate.settle()
+
+    def _count_call(self, function: object, max_calls: int) -> None:
+        if max_calls:
+            self._limited_calls[id(function)] += 1
+            if self._limited_calls[id(function)] >= max_calls:
+                self._performer.retire()
+
+    def _construct(self, run: Run, args: Incoming, needed: list[Incoming], failed: Incoming | None) -> None:
+        if failed is not None:
+            self._session.exit(f"its constructor could not be run: {errors.exception_of(failed)}")
+        gpus.keep_from_history(self._session)
+        actor = self._become_actor(run, adopt(run.code_id), run.code())
+        _set_excuse(Excuse.NONE)
+        positional, keywords = unpack(args, needed)
+        with self.snapshots.locked_files.constructing(actor):
+            actor.construct(*positional, **keywords)
+        self._output.owner = actor.settings.description or self._output.owner
+
+    def _restore(self, order: Restore) -> None:
+        gpus.use(order.gpus)
+        try:
+            checkpoint = order.open()
+            if errors.is_error(checkpoint):
+                raise errors.exception_of(checkpoint)
+            if restoring.is_image(checkpoint):
+                self._origin.close()
+                restoring.restore(self._session, self.snapshots.capturer, order, checkpoint, self._past_turns)
+            gpus.keep(self._session, actor_state.gpus_of(checkpoint))
+            code = actor_state.code_of(checkpoint)
+            (payload,) = self._session.get([code], None)
+            actor = self._become_actor(order, code, payload)
+            actor.restore(checkpoint)
+            self._output.owner = actor.settings.description or self._output.owner
+        except Exception as error:
+            self._session.exit(f"its checkpoint could not be restored:\n{errors.user_traceback(error)}")
+        if actor.midway is None:
+            return self._performer.report_restored()
+        del checkpoint
+        run = self.snapshots.capturer.await_resumed(actor.midway.step, actor.midway.cursor)
+        if run is None:
+            restoring.give_way(self._session)
+        self._run(run)
+
+    def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> HostedActor:
+        self._output.driver = order.driver  # A module may print as it is imported.
+        loaded = self._library.load(payload)
+        self._output.owner = loaded.target.__name__
+        checkpointer = actor_state.Checkpointer(loaded.target, code, loaded.definitions, frozenset())
+        process.actor = HostedActor(order, checkpointer, loaded, self, self._past_turns)
+        return process.actor

@@ -1,0 +1,211 @@
+"""Runs a task or a call that is more than a plain call of a function: one that yields, awaits or is tried again.
+
+It is all written as coroutines, for the sake of async actors. Anywhere else they never suspend.
+"""
+
+from __future__ import annotations
+
+import inspect
+import pickle
+from collections.abc import Callable, Coroutine
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from upwell._core import errors
+from upwell._core.generators import DynamicObjectRefGenerator
+from upwell._core.process import process
+from upwell._core.recording import site_of
+from upwell._core.serialization import detached, dumps
+from upwell._core.submission import unpack
+from upwell._native import Recorder
+from upwell._remote.extras import Manner
+from upwell._worker.effects import nondeterminism
+from upwell._worker.replay import appends
+from upwell._worker.run import failures
+from upwell._worker.run.items import SavedItems, Streamed
+from upwell._worker.run.results import FAILED, results_of
+from upwell.exceptions import TaskCancelledError
+
+if TYPE_CHECKING:
+    from upwell._native import Failure, Incoming, Outgoing, Run, Session
+
+    Outcome = tuple[list[Outgoing | Failure], Outgoing | None]
+    """The results, and what stands for them in a digest if they do not themselves."""
+
+T = TypeVar("T")
+
+_WAS_CANCELLED = site_of("cancelled before a retry")
+
+
+def complete(coroutine: Coroutine[Any, Any, T]) -> T:
+    try:
+        coroutine.send(None)
+    except StopIteration as end:
+        return end.value  # type: ignore[no-any-return]
+    raise RuntimeError("Only the methods of an async actor can await anything.")
+
+
+class Performance:
+    def __init__(
+        self, session: Session, run: Run, opened: tuple[str, int, Incoming, list[Incoming]], *, is_async: bool = False
+    ) -> None:
+        self.manner = Manner.decode(run.manner)
+        self.label, self._returns, self._args, self._needed = opened
+        self.is_cancelled = False
+        """Set for a call of a concurrent actor. However it then ends, its results say that it was cancelled."""
+        self.save_actor: Callable[[], tuple[Outgoing | None] | None] | None = None
+        """Set for a call of a plain actor."""
+        self.checkpoint: Outgoing | None = None
+        """To be sent with the results."""
+        self._run, self._id = run, run.id
+        self._session = session
+        self._performer = process.engine.Performer(session)
+        self._is_async = is_async
+        self._yielded: list[Any] = []
+        self._streamed = Streamed() if self.manner.retries else None
+
+    async def perform(self, find_function: Callable[[], Callable[..., Any]]) -> Outcome:
+        """A retry is the same step going on, so what it submits is new, and a replay repeats every attempt."""
+        if appends.has_threads:
+            appends.note_step()
+        if failed := next(filter(errors.is_error, [self._args, *self._needed]), None):
+            return [errors.inherited(self.label, failed)] * self._returns, FAILED
+        retries = self.manner.retries
+        while True:
+            try:
+                self._yielded = []
+                positional, keywords = unpack(self._args, self._needed)
+                results = await self._take(find_function()(*positional, **keywords))
+                return (
+                    self.cancelled()
+                    if self.is_cancelled
+                    else (results, nondeterminism.stand_in_for(self._run, results))
+                )
+            except SystemExit:
+                raise
+            except BaseException as error:
+                if self.is_cancelled or self._is_interruption(error):
+                    return self.cancelled(error)
+                if not retries or not self._is_worth_retrying(error):
+                    return self._fail(failures.payload_of(self._session, self._run, self.label, error)), FAILED
+            retries -= 1
+
+    def cancelled(self, interruption: BaseException | None = None) -> Outcome:
+        return [errors.cancellation_of(self.label, interruption)] * self._returns, FAILED
+
+    def _is_interruption(self, error: BaseException) -> bool:
+        if self._is_async:
+            import asyncio
+
+            return isinstance(error, asyncio.CancelledError)
+        return isinstance(error, KeyboardInterrupt) and self._performer.is_cancelled()
+
+    def _is_worth_retrying(self, error: BaseException) -> bool:
+        assert self.manner.retry_on is not None
+        cause = errors.root_cause(error)
+        is_listed = any(isinstance(each, pickle.loads(self.manner.retry_on)) for each in (error, cause))
+        return is_listed and not isinstance(cause, TaskCancelledError) and not self._was_cancelled()
+
+    def _was_cancelled(self) -> bool:
+        """A call that has ended is not cancelled in its replay."""
+        return Recorder.decide(_WAS_CANCELLED, self._performer.is_cancelled())
+
+    async def _take(self, returned: Any) -> list[Outgoing | Failure]:
+        if self.manner.yields == "streaming":
+            return await self._stream(self._items(returned))
+        if self.manner.yields == "dynamic":
+            items = self._items(returned)
+            while item := await items.take():
+                self._yielded.append(self._session.put(item))
+            return [dumps(DynamicObjectRefGenerator(self._yielded))]
+        if self.manner.yields == "fixed":
+            items = self._items(returned)
+            while item := await items.take():
+                if len(self._yielded) == self._returns:
+                    raise ValueError(f"{self.label} yielded more than num_returns={self._returns} values.")
+                self._yielded.append(detached(item))
+            if len(self._yielded) < self._returns:
+                raise ValueError(f"{self.label} yielded {len(self._yielded)} values, but num_returns={self._returns}.")
+            return self._yielded
+        if self._is_async and inspect.iscoroutine(returned):
+            returned = await returned
+        return results_of(self.label, self._returns, returned)
+
+    def _fail(self, error: Outgoing) -> list[Outgoing | Failure]:
+        """What was yielded before the error stands."""
+        if self.manner.yields == "streaming":
+            return [errors.hidden(error)]
+        if self.manner.yields == "dynamic":
+            return [dumps(DynamicObjectRefGenerator([*self._yielded, self._session.put(error)]))]
+        return self._yielded + [error] * (self._returns - len(self._yielded))
+
+    async def _stream(self, items: _Items) -> list[Outgoing | Failure]:
+        count, so_far, backpressure = 0, None, self.manner.backpressure
+        saved = SavedItems()
+        if self._streamed is not None:
+            saved.expect(self._streamed.fingerprints(), 0)
+        while item := await items.take():
+            # At any item, since this may be a savepoint that has just been restored.
+            if news := self._performer.take_saved_items(self._id):
+                saved.expect(news, count)
+            item = saved.exchange(item, count)
+            if self._streamed is not None:
+                self._streamed.note(item, count)
+            so_far = self._performer.yield_item(count, item, so_far)
+            count += 1
+            if self._stops_here(items):
+                return [dumps(None)]
+            if backpressure and count >= backpressure:
+                await self._await_reader(count - backpressure)
+        self._performer.yield_item(count, None, so_far)
+        return [dumps(None)]
+
+    def _stops_here(self, items: _Items) -> bool:
+        """A replay would not know where a cancelled method stopped, so it stops only if it need never be replayed."""
+        if self.save_actor is None or not self._performer.is_cancelled():
+            return False
+        save, self.save_actor = self.save_actor, None
+        if save() is None:
+            return False
+        items.close()
+        (self.checkpoint,) = save() or (None,)
+        return True
+
+    async def _await_reader(self, index: int) -> None:
+        receipt = self._performer.receipt(self._id, index)
+        if not self._is_async:
+            self._session.get([receipt], None)
+            return
+        import asyncio
+
+        from upwell._core.ref_futures import payload_future_of
+
+        await asyncio.wrap_future(payload_future_of(receipt))
+
+    def _items(self, generator: Any) -> _Items:
+        return _Items(self.label, generator, self._is_async)
+
+
+class _Items:
+    """The pickled values of a generator of either kind. It is no async generator itself, which a loop would adopt."""
+
+    def __init__(self, label: str, generator: Any, is_async: bool) -> None:
+        self._label = label
+        self._generator = generator
+        self._is_async = is_async
+
+    def close(self) -> None:
+        self._generator.close()
+
+    async def take(self) -> Any:
+        """None at the end."""
+        if self._is_async:
+            import asyncio
+
+            await asyncio.sleep(0)  # A generator that never awaits would keep other calls out, and its cancellation.
+        if inspect.isasyncgen(self._generator):
+            value = await anext(self._generator, self)
+        else:
+            value = next(self._generator, self)
+        if value is self:
+            return None
+        return results_of(self._label, 1, value)[0]

@@ -1,0 +1,158 @@
+"""Unpacks a `runtime_env`'s files, once for each program on each machine.
+
+A worker that uses a folder has a shared lock on it until it ends, and whoever unpacks one removes those left unused.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import io
+import os
+import re
+import shutil
+import tempfile
+import time
+import zipfile
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from upwell._core.objects import value_of
+from upwell._core.process import attached, process
+from upwell._native import Capturer, Performer, make_private_folder, scratch_folder
+from upwell.exceptions import RuntimeEnvSetupError
+
+if TYPE_CHECKING:
+    from collections.abc import Sequence
+
+    from upwell._core.process import Package
+    from upwell._native import Session
+
+_UNUSED_LIFE_S = 600
+_RECHECK_S = 2.0
+_OWN_NAME = re.compile(r"[0-9a-f]{32}-[0-9a-f]{32}(-\w+)?(\.gone)?")
+"""Of a folder, its draft or its remains. The shelf may be a folder that the user had already."""
+
+
+class _InUse(dict[Path, int]):
+    """Each folder with the descriptor of its lock."""
+
+    def before_snapshot(self) -> list[int]:
+        return list(self.values())
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        for folder in list(self) if is_restored else ():
+            os.close(self.pop(folder))
+            _lock(folder)
+
+
+_in_use = _InUse()
+process.snapshot_hooks.append(_in_use)
+
+
+def folder_of(package: Package, job: str, session: Session, shelf: Path | None = None) -> str:
+    try:
+        folder = (shelf or own_shelf()) / f"{job}-{package.digest}"
+        while folder not in _in_use and not _lock(folder):
+            (payload,) = session.get([package.archive], None)
+            if isinstance(archive := value_of(payload), str):
+                raise FileNotFoundError(archive)
+            _sweep(folder.parent)
+            _unpack(archive, folder)
+    except (OSError, zipfile.BadZipFile) as error:
+        raise RuntimeEnvSetupError(f"The files of a runtime_env could not be unpacked: {error}") from error
+    return str(folder)
+
+
+def shelves() -> list[str]:
+    return sorted({str(folder.parent) for folder in _in_use})
+
+
+def unpack_again(package: Package, job: str, session: Session, earlier_shelves: list[str]) -> set[str]:
+    """For a checkpoint, which has kept its paths. Returns the shelves whose names another user has taken here."""
+    taken = set()
+    for shelf in earlier_shelves:
+        try:
+            make_private_folder(shelf)
+            folder_of(package, job, session, Path(shelf))
+        except OSError:
+            taken.add(shelf)
+    return taken
+
+
+def refuse_paths_into(taken: set[str], pickled: Sequence[Any]) -> None:
+    """An actor whose pickle has a path into one of those shelves would read whatever that user has put there.
+
+    So this does not return then. Its node has it tried elsewhere, or replayed from further back.
+    """
+    assert process.actor is not None
+    session = attached().session
+    for shelf in sorted(taken):
+        if any(re.search(re.escape(os.fsencode(os.path.basename(shelf))), piece) for piece in pickled):
+            process.actor.warn(
+                "taken", f"cannot be restored on node {session.node_id}, where another user has taken {shelf}."
+            )
+            while os.path.lexists(shelf):
+                Capturer(session).report_unfit()
+                time.sleep(_RECHECK_S)
+            Performer(session).report_outdated()
+            while True:  # Until the node kills this process, and starts another.
+                time.sleep(_RECHECK_S)
+
+
+def own_shelf() -> Path:
+    """Not under TMPDIR, which may differ between machines, while an actor that moves keeps the paths that it has."""
+    return Path(scratch_folder("/tmp", "packages"))
+
+
+def _lock(folder: Path) -> bool:
+    """Whether the folder is there. If so, it stays."""
+    try:
+        descriptor = os.open(folder, os.O_RDONLY)
+    except FileNotFoundError:
+        return False
+    fcntl.flock(descriptor, fcntl.LOCK_SH)
+    if is_there := folder.exists() and os.path.samestat(os.fstat(descriptor), folder.stat()):
+        _in_use[folder] = descriptor
+    else:
+        os.close(descriptor)
+    return is_there
+
+
+def _unpack(data: bytes, folder: Path) -> None:
+    draft = tempfile.mkdtemp(prefix=f"{folder.name}-", dir=folder.parent)
+    try:
+        with zipfile.ZipFile(io.BytesIO(data)) as archive:
+            for info in archive.infolist():
+                path = archive.extract(info, draft)
+                if info.external_attr >> 16 & 0o100:
+                    os.chmod(path, 0o700)
+        _sync(draft)
+        os.rename(draft, folder)
+    except OSError:
+        if not folder.exists():  # Or else another worker was quicker.
+            raise
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
+
+
+def _sync(tree: str) -> None:
+    """Or else, after a power cut, the folder could have its name and yet lack its contents."""
+    for folder, _, files in os.walk(tree):
+        for name in (*files, "."):
+            descriptor = os.open(os.path.join(folder, name), os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
+
+def _sweep(shelf: Path) -> None:
+    for folder in shelf.iterdir():
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            if _OWN_NAME.fullmatch(folder.name) and time.time() - folder.stat().st_mtime > _UNUSED_LIFE_S:
+                descriptor = os.open(folder, os.O_RDONLY)
+                stack.callback(os.close, descriptor)
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                # Renamed first, so that a sweep that is cut short leaves nothing that looks whole.
+                shutil.rmtree(folder.rename(folder.with_suffix(".gone")))
